@@ -8,4 +8,4 @@
 
 **Fix.** `ColumnsExpander` gives it the name that DuckDB gives the original item, also if all columns have one type.
 
-**Test.** `ReplacedColumnNameTest`.
+**Test.** `ReplacedColumnNameTest`. Without the fix, the name had the `CASE`.

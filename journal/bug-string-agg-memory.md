@@ -10,4 +10,4 @@
 guard adds a `HAVING` condition, always true, whose aggregate stores 16 bytes there for each group. This relies on DuckDB's `ShouldExportStates`;
 `keepsTheOrderAfterASpill` checks it after an upgrade.
 
-**Test.** `AggregateOrderTest.concatenatesALargeGroupWithinTheMemoryLimit`.
+**Test.** `AggregateOrderTest.concatenatesALargeGroupWithinTheMemoryLimit`. Without the fix, it ran out of memory.

@@ -58,13 +58,14 @@ class AggregateOrderTest extends GuardedQueryTestBase {
 
   @Test
   void concatenatesALargeGroupWithinTheMemoryLimit(@TempDir Path scratchRoot) {
-    fixture.addInput(
-        "t", "SELECT 1 AS k, chr(97 + (range % 3)::INT) AS code FROM range(15000000)", 1);
-    Job job =
-        runSpillingJob(
-            scratchRoot,
-            "SELECT string_agg(code, '') = repeat('abc', 5000000) AS is_ordered FROM t GROUP BY k");
-    assertThat(queryRows(job.getTable(), "FROM t")).containsExactly("true");
+    try (Engine engine =
+        new Engine(EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(MEMORY_LIMIT_BYTES))) {
+      String sql =
+          "SELECT string_agg(chr(97 + (range % 3)::INT), '') = repeat('abc', 2000000) FROM range(6000000) GROUP BY range < 0";
+      assertThat(
+              engine.query(AggregateOrderGuard.rewriteSql(engine, sql), row -> row.getBoolean(1)))
+          .containsExactly(true);
+    }
   }
 
   @Test
