@@ -4,6 +4,7 @@ import static dev.stagewrite.sparktests.TestSessions.configureSession;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
 import static dev.stagewrite.sparktests.TestSessions.expectFailure;
 import static dev.stagewrite.sparktests.TestSessions.readPointer;
+import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -18,6 +19,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,17 +30,46 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which RDDs are equal under a committed job id. */
 final class RetriedRddTest {
   private static SparkSession spark;
+  @TempDir private static Path sessionDirectory;
   @TempDir private Path table;
   @TempDir private Path directory;
 
   @BeforeAll
-  static void startSession(@TempDir Path directory) {
-    spark = configureSession("local[2]", directory).getOrCreate();
+  static void startSession() {
+    spark = configureSession("local[2]", sessionDirectory).getOrCreate();
   }
 
   @AfterAll
   static void stopSession() {
     spark.stop();
+  }
+
+  @Test
+  void skipsTheRetryOfAnIcebergScanInANewApplication() {
+    Path source = directory.resolve("source");
+    createWriter(spark.range(3).toDF(), "append").save(source.toString());
+    appendRows(convertToRdd(readTable(spark, source).where("id < 1")));
+    spark.stop();
+    startSession();
+    appendRows(convertToRdd(readTable(spark, source).where("id < 1")));
+    assertThatThrownBy(() -> appendRows(convertToRdd(readTable(spark, source).where("id < 2"))))
+        .hasMessageContaining("committed by another query");
+  }
+
+  @Test
+  void ignoresTheLazyFieldsOfTypes() {
+    appendRows(captureSchema(StructType.fromDDL("a BIGINT")));
+    StructType usedSchema = StructType.fromDDL("a BIGINT");
+    assertThat(usedSchema.fieldIndex("a")).isZero();
+    appendRows(captureSchema(usedSchema));
+    assertThatThrownBy(() -> appendRows(captureSchema(StructType.fromDDL("b BIGINT"))))
+        .hasMessageContaining("committed by another query");
+  }
+
+  private static Dataset<Row> captureSchema(StructType schema) {
+    return spark
+        .createDataset(spark.range(1).javaRDD().map(id -> schema.json()).rdd(), Encoders.STRING())
+        .toDF();
   }
 
   @Test

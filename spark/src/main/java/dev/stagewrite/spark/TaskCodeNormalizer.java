@@ -27,6 +27,8 @@ import org.apache.spark.sql.execution.BaseSubqueryExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.AtomicType;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
 
 /**
@@ -41,6 +43,8 @@ final class TaskCodeNormalizer {
   private static final Pattern IGNORED_SETTING =
       Pattern.compile(
           "spark\\.(app|driver|executor|master|jars|files|submit|repl|ui|yarn|kubernetes|default\\.parallelism|sql\\.warehouse)(\\..*)?|(?i:.*(secret|password|token|credential|access.?key).*)");
+
+  private static final Pattern ICEBERG_FILE_IO = Pattern.compile(".*\\.iceberg\\..*FileIO\\w*");
 
   private static final Pattern ID_IN_NAME = Pattern.compile("#\\d+");
 
@@ -70,6 +74,15 @@ final class TaskCodeNormalizer {
     }
     if (value instanceof TreeNode<?> node) {
       return listFields(node).toArray();
+    }
+    if (value instanceof StructType schema) {
+      return schema.fields().clone(); // Its other fields are lazy.
+    }
+    if (value instanceof AtomicType type) {
+      return type.json(); // Spark shares these objects, which have lazy fields.
+    }
+    if (ICEBERG_FILE_IO.matcher(value.getClass().getName()).matches()) {
+      return value.getClass(); // It has the application's id and credentials.
     }
     if (value instanceof CachedRDDBuilder cache) {
       return cache.serializer(); // Its name has generated ids, and its plan is in the lineage.
