@@ -432,6 +432,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [launcher-uses-partial-library](bug-launcher-uses-partial-library.md) | A command started with a library that another was deleting |
 | [retained-log-fills-returning-node](bug-retained-log-fills-returning-node.md) | The log that was kept for a full node filled its disk |
 | [stalled-uploads-hold-permits](bug-stalled-uploads-hold-permits.md) | Stalled senders blocked every large upload for 5 minutes |
+| [airflow-removed-task-search](bug-airflow-removed-task-search.md) | The search for renamed tasks failed two valid Airflow tasks |
+| [compact-rewrites-long-sort-keys](bug-compact-rewrites-long-sort-keys.md) | compact does not converge on sort strings that share 16 characters |
+| [csv-total-of-two-amounts](bug-csv-total-of-two-amounts.md) | An unlabelled total of two long amounts was published |
+| [delete-evaluates-skipped-operand](bug-delete-evaluates-skipped-operand.md) | A delete failed on an operand that its condition skips |
+| [first-row-after-spill](bug-first-row-after-spill.md) | any_value and DISTINCT ON chose a later row after a spill |
+| [last-loses-sign-of-zero](bug-last-loses-sign-of-zero.md) | A grouped first() or last() returned 0.0 for -0.0 |
+| [local-query-ignores-union-order](bug-local-query-ignores-union-order.md) | A local query read the branches of UNION ALL in another order |
+| [pivot-order-after-spill](bug-pivot-order-after-spill.md) | A local PIVOT with last() returned an earlier row after a spill |
+| [replaced-column-named-by-guard](bug-replaced-column-named-by-guard.md) | A replaced column was named by the text of a guard |
+| [spark-broadcast-cache](bug-spark-broadcast-cache.md) | Spark mixed a cache with an RDD's broadcast of its earlier computation |
+| [spark-list-slices](bug-spark-list-slices.md) | Spark skipped a write that differed only in the slices of a list |
+| [spark-rdd-retry-state](bug-spark-rdd-retry-state.md) | Spark refused the retry of the RDD of an Iceberg table or a Parquet file |
+| [spark-repeated-path](bug-spark-repeated-path.md) | Spark skipped a write whose RDD listed a file twice |
+| [spark-self-read-attribution](bug-spark-self-read-attribution.md) | Spark attributed an overwrite's rows to the wrong read |
+| [spark-self-read-without-snapshot](bug-spark-self-read-without-snapshot.md) | A Spark overwrite replaced a commit after a read that names no snapshot |
+| [string-agg-memory](bug-string-agg-memory.md) | string_agg of a large group ran out of memory |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

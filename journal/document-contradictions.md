@@ -1,6 +1,6 @@
 # Contradictions between the documents
 
-A model that did not write the code listed 14 at c601b19. Only 4, 6 and 13 narrow a sentence, each to what another page already said.
+A model that did not write the code listed 14 at c601b19. Only 4, 5, 6 and 13 narrow a sentence, each to what another page already said.
 
 | # | Contradiction | Resolution |
 |---|---|---|
