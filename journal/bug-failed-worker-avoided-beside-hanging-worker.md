@@ -10,4 +10,4 @@
 
 **Test.** `SchedulerTest.duplicatesHungBatchOnWorkerThatFailedOnce` failed with an idle worker. `duplicatesOnBrokenWorkersDoNotFailLongBatch` covers the count.
 
-**Cost and limits.** A broken worker repeats an overdue batch after each backoff, which grows to 10 s. A batch still has at most three attempts at a time, so it waits if all three hang.
+**Cost and limits.** A broken worker repeats an overdue batch after each backoff, which grows to 10 s. Three hung attempts were [fixed later](bug-three-hung-attempts.md).

@@ -50,6 +50,9 @@ public final class JobSchedule {
   /** The attempts from which a record is expected, by batch index. No list is empty. */
   final Map<Integer, List<Delivery>> attemptsByIndex = new HashMap<>();
 
+  /** The workers whose overdue attempt a duplicate replaced, in that order, by batch index. */
+  final Map<Integer, List<String>> replacedWorkerNames = new HashMap<>();
+
   /** The ticks until the next search for stragglers. */
   int stragglerScanDelay;
 

@@ -153,6 +153,7 @@ final class ReportHandler {
     int batchIndex = delivery.assignment.batchIndex();
     delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
     job.crashes.addSuccess(batchIndex);
+    job.replacedWorkerNames.remove(batchIndex);
     job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
     if (job.recovery.isLost(batchIndex)) {
       job.recovery.endLoss(batchIndex, true, nowNanos);

@@ -3,11 +3,18 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.messages.Assignment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
-/** Duplicates the attempts that would delay the end of a query stage. */
+/**
+ * Duplicates the attempts that would delay the end of a query stage. At {@link
+ * #CONCURRENT_ATTEMPT_LIMIT}, a duplicate replaces the newest attempt. The older ones continue, and
+ * each replacement raises the timeout, so a long batch finishes on any worker that does not hang.
+ */
 final class Speculator {
   /**
    * Speculation starts with this many unassigned batches left. An earlier straggler may still
@@ -64,22 +71,29 @@ final class Speculator {
           && (double) speculativeCount >= SPECULATION_FRACTION * dispatcher.getSlotCount()) {
         continue;
       }
-      WorkerSession target = findTarget(job, straggler).orElse(null);
-      if (target == null && !hasSlowWorker) {
-        target = findAvoidedTarget(job, straggler, nowNanos).orElse(null);
-      }
+      int index = straggler.assignment.batchIndex();
+      WorkerSession target =
+          Stream.concat(
+                  findTarget(job, straggler).stream(),
+                  hasSlowWorker ? Stream.empty() : streamAvoidedTargets(job, index, nowNanos))
+              .reduce(BinaryOperator.minBy(createReplacementOrder(job, index)))
+              .orElse(null);
       if (target == null || (hasSlowWorker && target.isSlow())) {
         continue;
       }
       Assignment duplicate =
           job.createRepeatedAssignment(
-              straggler.assignment.batchIndex(),
-              hasSlowWorker ? ReplayCause.SLOW_WORKER : ReplayCause.STRAGGLER);
+              index, hasSlowWorker ? ReplayCause.SLOW_WORKER : ReplayCause.STRAGGLER);
       dispatcher.deliverAssignment(job, duplicate, target, nowNanos).isSpeculative = true;
       speculativeCount++;
       counters.incrementCount(EventCounters.Event.SPECULATIVE_ATTEMPTS);
       WorkerSession source = straggler.worker;
-      if (source.isComputing(straggler) && source.countWaiting() > 0) {
+      if (job.getAttempts(index).size() > CONCURRENT_ATTEMPT_LIMIT) {
+        job.replacedWorkerNames
+            .computeIfAbsent(index, unused -> new ArrayList<>())
+            .add(source.name);
+        dispatcher.cancelDelivery(straggler, nowNanos);
+      } else if (source.isComputing(straggler) && source.countWaiting() > 0) {
         Delivery blocked = source.getLastWaiting();
         if (job.equals(blocked.job)) {
           findTarget(job, blocked)
@@ -92,21 +106,23 @@ final class Speculator {
   /** Returns the newest attempt of each batch that merits another, oldest first. */
   private List<Delivery> findStragglers(JobSchedule job, long nowNanos) {
     List<Delivery> stragglers = new ArrayList<>();
+    Comparator<Delivery> startOrder =
+        Comparator.comparingLong(attempt -> attempt.startedAtNanos - nowNanos);
     job.attemptsByIndex.forEach(
         (index, attempts) -> {
+          int attemptCount = attempts.size() + getReplacedWorkerNames(job, index).size();
           if (job.isMissing(index)
               && job.getStage(index).countUnassigned()
                   <= TAIL_BATCHES_PER_SLOT * dispatcher.getSlotCount()
-              && attempts.size() < CONCURRENT_ATTEMPT_LIMIT
               && attempts.stream()
                   .allMatch(
                       attempt ->
                           (attempts.size() == 1 && isDelayedBySlowWorker(attempt, nowNanos))
-                              || isOverdue(attempt, attempts.size(), nowNanos))) {
-            stragglers.add(attempts.get(attempts.size() - 1));
+                              || isOverdue(attempt, attemptCount, nowNanos))) {
+            stragglers.add(Collections.max(attempts, startOrder));
           }
         });
-    stragglers.sort(Comparator.comparingLong(attempt -> attempt.startedAtNanos - nowNanos));
+    stragglers.sort(startOrder);
     return stragglers;
   }
 
@@ -116,26 +132,35 @@ final class Speculator {
    */
   private Optional<WorkerSession> findTarget(JobSchedule job, Delivery attempt) {
     int index = attempt.assignment.batchIndex();
-    boolean isLastAttempt = job.getAttempts(index).size() == CONCURRENT_ATTEMPT_LIMIT - 1;
+    boolean isLastAttempt = job.getAttempts(index).size() >= CONCURRENT_ATTEMPT_LIMIT - 1;
     return dispatcher.workers.stream()
         .filter(worker -> job.canCopyTo(index, worker))
         .min(
-            Comparator.<WorkerSession, Boolean>comparing(
-                    worker -> isLastAttempt && !job.failures.hasSucceeded(worker))
+            createReplacementOrder(job, index)
+                .thenComparing(worker -> isLastAttempt && !job.failures.hasSucceeded(worker))
                 .thenComparingInt(worker -> worker.faultCount)
                 .thenComparingDouble(WorkerSession::estimateFinishTime));
   }
 
   /**
-   * Returns an idle worker whose latest attempt failed. The workers without a failure may all hang,
-   * and only a success ends the avoidance.
+   * Returns the idle workers whose latest attempt failed. The workers without a failure may all
+   * hang, and only a success ends the avoidance.
    */
-  private Optional<WorkerSession> findAvoidedTarget(
-      JobSchedule job, Delivery attempt, long nowNanos) {
-    int index = attempt.assignment.batchIndex();
+  private Stream<WorkerSession> streamAvoidedTargets(JobSchedule job, int index, long nowNanos) {
     return dispatcher.workers.stream()
-        .filter(worker -> worker.hasIdleSlot() && job.canRetryOn(index, worker, nowNanos))
-        .findFirst();
+        .filter(worker -> worker.hasIdleSlot() && job.canRetryOn(index, worker, nowNanos));
+  }
+
+  /**
+   * Orders workers by the last replacement of their attempt of a batch, those without one first.
+   */
+  private static Comparator<WorkerSession> createReplacementOrder(JobSchedule job, int index) {
+    List<String> names = getReplacedWorkerNames(job, index);
+    return Comparator.comparingInt(worker -> names.lastIndexOf(worker.name));
+  }
+
+  private static List<String> getReplacedWorkerNames(JobSchedule job, int index) {
+    return job.replacedWorkerNames.getOrDefault(index, List.of());
   }
 
   private static boolean isDelayedBySlowWorker(Delivery attempt, long nowNanos) {

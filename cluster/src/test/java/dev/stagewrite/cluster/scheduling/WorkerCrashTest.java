@@ -7,6 +7,7 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import dev.stagewrite.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -416,16 +417,49 @@ class WorkerCrashTest extends SchedulerFixture {
     assertThatThrownBy(this::assertFailureOfBatchZero).isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: a batch has at most three attempts at a time. */
-  @Test
-  void knownIssueThreeHungAttemptsBlockTheirBatch() {
+  @ParameterizedTest
+  @CsvSource({"4,3,1", "5,4,1", "4,3,200", "4,2,100"})
+  void finishesOnTheOnlyWorkerThatDoesNotHang(
+      int workerCount, int healthyIndex, int durationFactor) {
+    batchStepCount = durationFactor * LONG_STEP_COUNT;
     submitJob("healthy", 1, 0);
-    startPool(4);
-    isHanging = worker -> !worker.equals(pool.get(3));
-    runSteps(150 * LONG_STEP_COUNT, step -> {});
-
+    startPool(workerCount);
+    isHanging = worker -> !worker.equals(pool.get(healthyIndex));
+    runSteps(100 * LONG_STEP_COUNT, step -> {});
     assertThat(pool.subList(0, 3)).allSatisfy(worker -> assertThat(worker.held).hasSize(1));
-    assertThatThrownBy(() -> assertCompletion(1)).isInstanceOf(AssertionError.class);
+    runSteps(
+        (workerCount == 4 && durationFactor == 1 ? 50 : 700) * LONG_STEP_COUNT,
+        step -> assertAttemptLimit());
+
+    assertCompletion(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsTheTwoOldestAttemptsOfLongBatch(int healthyIndex) {
+    batchStepCount = 300 * LONG_STEP_COUNT;
+    submitJob("healthy", 1, 0);
+    startPool(6);
+    isHanging = worker -> !worker.equals(pool.get(healthyIndex));
+    runSteps(batchStepCount, step -> assertAttemptLimit());
+
+    assertCompletion(1);
+    assertThat(stepCountsByAssignmentId).hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void replacesHungAttemptOnWorkerThatFailedOnce() {
+    submitJob("healthy", 1, 0);
+    startPool(5);
+    pool.get(0).failOldest(ErrorCode.STORE_UNAVAILABLE);
+    isHanging = worker -> !worker.equals(pool.get(0));
+    runSteps(300 * LONG_STEP_COUNT, step -> {});
+
+    assertCompletion(1);
+  }
+
+  private void assertAttemptLimit() {
+    assertThat(pool.stream().mapToInt(worker -> worker.held.size()).sum()).isLessThanOrEqualTo(3);
   }
 
   @Test
