@@ -11,23 +11,31 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the groups of files that a compaction rewrites: adjacent small files that fit in one, and
  * files that are too large, have deletes, or overlap in the table's first sort column.
  *
- * @param sortType the type of that column; null if the table has no sort order
+ * @param sortBounds reads that column; null if the table has no sort order
  */
-record CompactionSelector(long targetSizeBytes, @Nullable Type sortType) {
+record CompactionSelector(long targetSizeBytes, @Nullable SortBoundsReader sortBounds) {
   /** Files between these multiples of the target size are left, as in Iceberg's compaction. */
   private static final double MINIMUM_SIZE_RATIO = 0.75;
 
   private static final double MAXIMUM_SIZE_RATIO = 1.8;
   private static final int REMOVAL_BATCH_FILE_COUNT = 5000;
+
+  /** A string or binary bound in a manifest may be truncated if it has this many bytes. */
+  private static final int TRUNCATED_BOUND_BYTES = 16;
+
+  /** Files whose mean size is below this multiple of the target are merged even if disjoint. */
+  private static final double MERGED_SIZE_RATIO = 0.1;
 
   /** Returns the groups, each of which has files of one partition. */
   List<List<BaseFile>> selectGroups(List<BaseFile> files) {
@@ -48,7 +56,7 @@ record CompactionSelector(long targetSizeBytes, @Nullable Type sortType) {
 
   /** Returns the sets of files that overlap, in sort order; without one, the candidates singly. */
   private List<List<BaseFile>> findClusters(List<BaseFile> partition) {
-    if (sortType == null) {
+    if (sortBounds == null) {
       return partition.stream()
           .filter(
               base ->
@@ -57,6 +65,39 @@ record CompactionSelector(long targetSizeBytes, @Nullable Type sortType) {
           .map(List::of)
           .toList();
     }
+    Type sortType = sortBounds.getType();
+    return switch (sortType.typeId()) {
+      case UUID -> splitCluster(partition, sortBounds);
+      case STRING, BINARY, FIXED ->
+          clusterByBounds(partition, sortType).stream()
+              .flatMap(
+                  cluster ->
+                      cluster.stream().anyMatch(CompactionSelector::mayHaveTruncatedBound)
+                          ? splitCluster(cluster, sortBounds).stream()
+                          : Stream.of(cluster))
+              .toList();
+      default -> clusterByBounds(partition, sortType);
+    };
+  }
+
+  private static boolean mayHaveTruncatedBound(BaseFile base) {
+    return Stream.of(base.bounds().get(0).lower(), base.bounds().get(0).upper())
+        .anyMatch(bound -> bound != null && bound.remaining() >= TRUNCATED_BOUND_BYTES);
+  }
+
+  /** Divides files that may overlap by their values, which sort as unsigned bytes. */
+  private List<List<BaseFile>> splitCluster(List<BaseFile> cluster, SortBoundsReader reader) {
+    if (cluster.size() == 1
+        || BaseFile.sumSizeBytes(cluster) < MERGED_SIZE_RATIO * targetSizeBytes * cluster.size()) {
+      return List.of(cluster);
+    }
+    return reader
+        .readBounds(cluster)
+        .map(files -> clusterByBounds(files, Types.BinaryType.get()))
+        .orElse(List.of(cluster));
+  }
+
+  private static List<List<BaseFile>> clusterByBounds(List<BaseFile> partition, Type sortType) {
     Comparator<@Nullable Object> order =
         Comparator.nullsLast(Comparators.forType(sortType.asPrimitiveType()));
     Function<BaseFile, @Nullable Object> getLower =

@@ -202,16 +202,13 @@ public final class CorrectionPlanner {
     Map<Boolean, List<List<BaseFile>>> groups =
         request.sortBy() != null
             ? Map.of(true, List.of(selection.files()), false, List.of())
-            : new CompactionSelector(
-                    request.targetFileSizeBytes(),
-                    sortFieldIds.isEmpty() ? null : schema.findType(sortFieldIds.get(0)))
-                .selectGroups(selection.files()).stream()
-                    .collect(
-                        Collectors.partitioningBy(
-                            group ->
-                                !sortFieldIds.isEmpty()
-                                    && BaseFile.sumSizeBytes(group)
-                                        > 2 * request.targetFileSizeBytes()));
+            : selectGroups(selection, schema, sortFieldIds).stream()
+                .collect(
+                    Collectors.partitioningBy(
+                        group ->
+                            !sortFieldIds.isEmpty()
+                                && BaseFile.sumSizeBytes(group)
+                                    > 2 * request.targetFileSizeBytes()));
     List<BaseFile> dividedFiles =
         requireNonNull(groups.get(true)).stream().flatMap(List::stream).toList();
     JobDefinition query =
@@ -245,6 +242,18 @@ public final class CorrectionPlanner {
             List.of(),
             false));
     return finishDefinition(query, rewrite);
+  }
+
+  private List<List<BaseFile>> selectGroups(
+      BaseVersion.Selection selection, Schema schema, List<Integer> sortFieldIds) {
+    try (SortBoundsReader sortBounds =
+        sortFieldIds.isEmpty()
+            ? null
+            : new SortBoundsReader(
+                table.getEnvironment(), selection.input(), schema, sortFieldIds.get(0))) {
+      return new CompactionSelector(request.targetFileSizeBytes(), sortBounds)
+          .selectGroups(selection.files());
+    }
   }
 
   /**
@@ -424,7 +433,7 @@ public final class CorrectionPlanner {
   }
 
   /** Returns the SQL that selects a column, or a field of a struct. */
-  private static String formatFieldPath(Schema schema, int fieldId) {
+  static String formatFieldPath(Schema schema, int fieldId) {
     Integer parentId = TypeUtil.indexParents(schema.asStruct()).get(fieldId);
     return (parentId == null ? "" : formatFieldPath(schema, parentId) + ".")
         + Sql.quoteIdentifier(schema.findField(fieldId).name());
