@@ -42,6 +42,10 @@ final class TableDirectories {
           "(?s).*/(data/(.*/)?[0-9]+-([0-9]+-)?UUID(-[0-9]+)*|UUID-[0-9]+_[-0-9]+_[0-9]{14,17})\\.parquet"
               .replace("UUID", "[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}"));
 
+  /** Delta deletes its first commit only after it has written a checkpoint. */
+  private static final List<String> DELTA_LOG_NAMES =
+      List.of("00000000000000000000.json", "_last_checkpoint");
+
   private volatile boolean isAccessDenied;
 
   private final ObjectStore store;
@@ -89,9 +93,11 @@ final class TableDirectories {
     }
   }
 
-  private void runProbe(Runnable probe) {
+  /** Returns false if access was denied. */
+  private boolean runProbe(Runnable probe) {
     try {
       probe.run();
+      return true;
     } catch (LocationNotAllowedException e) {
       isAccessDenied = true;
       LOGGER.debug("The node may not look for a table above an input", e);
@@ -104,6 +110,7 @@ final class TableDirectories {
       isAccessDenied = true;
       LOGGER.debug("Cannot look for a table above an input", e);
     }
+    return false;
   }
 
   private void addProbes(Location root, String path, List<Runnable> probes) {
@@ -119,14 +126,11 @@ final class TableDirectories {
     boolean isLinkedFile =
         prefix.isLocal() && !path.contains("/") && Files.isRegularFile(prefix.toPath());
     if (isLinkedFile || DELTA_DATA_PATTERN.matcher(path).matches()) {
-      probes.add(() -> checkOtherTable(root, "Delta", hasObjects(root.resolve("_delta_log"))));
+      probes.add(() -> checkLog(root, "Delta", "_delta_log", DELTA_LOG_NAMES));
     }
     if (isLinkedFile || PARTITION_PATTERN.matcher(path).matches()) {
-      probes.add(() -> checkOtherTable(root, "Hudi", hasObjects(root.resolve(".hoodie"))));
-      probes.add(
-          () ->
-              checkOtherTable(
-                  root, "Spark streaming", hasObjects(root.resolve("_spark_metadata"))));
+      probes.add(() -> checkLog(root, "Hudi", ".hoodie", List.of()));
+      probes.add(() -> checkLog(root, "Spark streaming", "_spark_metadata", List.of("0")));
       probes.add(() -> checkUnfinishedWrite(root, path));
     }
   }
@@ -140,6 +144,27 @@ final class TableDirectories {
           "Input '%s' at %s lies inside the Iceberg table %s, and may include uncommitted or deleted files. Give the table's location or its current metadata file, and filter in the query",
           name, prefix, root);
     }
+  }
+
+  /**
+   * Credentials that may not list a table's log may still read one of its {@code fileNames}, or see
+   * it in a listing of {@code root}.
+   */
+  private void checkLog(Location root, String format, String logName, List<String> fileNames) {
+    Location log = root.resolve(logName);
+    if (runProbe(() -> checkOtherTable(root, format, hasObjects(log)))) {
+      return;
+    }
+    for (String fileName : fileNames) {
+      runProbe(
+          () -> checkOtherTable(root, format, store.headObject(log.resolve(fileName)).isPresent()));
+    }
+    runProbe(
+        () ->
+            store.forEachPage(
+                root,
+                ObjectStore.Depth.CHILDREN,
+                page -> checkOtherTable(root, format, page.prefixes().contains(log))));
   }
 
   private void checkOtherTable(Location root, String format, boolean isTable) {
