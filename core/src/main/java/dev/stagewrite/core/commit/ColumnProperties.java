@@ -2,10 +2,13 @@ package dev.stagewrite.core.commit;
 
 import static org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING;
 
+import dev.stagewrite.core.table.Table;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,11 +33,8 @@ final class ColumnProperties {
   /**
    * Returns the changes for a commit that sets {@code schema}; an empty value removes a property.
    */
-  static Map<String, String> listChanges(TableMetadata metadata, Schema schema) {
+  static Map<String, String> listChanges(Table table, TableMetadata metadata, Schema schema) {
     Map<String, String> changes = new TreeMap<>();
-    if (schema.sameSchema(metadata.schema())) {
-      return changes;
-    }
     for (String key : metadata.properties().keySet()) {
       Matcher matcher = COLUMN_PROPERTY_PATTERN.matcher(key);
       if (matcher.matches()
@@ -45,38 +45,60 @@ final class ColumnProperties {
     }
     String mapping = metadata.properties().get(DEFAULT_NAME_MAPPING);
     if (mapping != null) {
-      changes.put(
-          DEFAULT_NAME_MAPPING,
-          NameMappingParser.toJson(
-              NameMapping.of(
-                  addFields(
-                      NameMappingParser.fromJson(mapping).asMappedFields(),
-                      MappingUtil.create(schema).asMappedFields(),
-                      metadata.lastColumnId(),
-                      !metadata.snapshots().isEmpty()))));
+      updateMapping(table, metadata, schema, mapping)
+          .ifPresent(json -> changes.put(DEFAULT_NAME_MAPPING, json));
     }
     return changes;
   }
 
   /**
-   * Adds the fields of {@code current} above {@code lastUsedId}. With {@code keepsNames}, a field
-   * whose name is already mapped is omitted, because the imported files of every snapshot depend on
-   * that entry. Otherwise it takes the name.
+   * One mapping serves all snapshots, and has one id for each name. A name therefore moves from a
+   * dropped field to its successor only in a commit that finds no imported file in any snapshot.
+   */
+  private static Optional<String> updateMapping(
+      Table table, TableMetadata metadata, Schema schema, String json) {
+    MappedFields existing;
+    try {
+      existing = NameMappingParser.fromJson(json).asMappedFields();
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      if (schema.sameSchema(metadata.schema())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+    MappedFields current = MappingUtil.create(schema).asMappedFields();
+    MappedFields kept = addFields(existing, current, metadata.lastColumnId(), true);
+    MappedFields moved = addFields(existing, current, metadata.lastColumnId(), false);
+    return Optional.of(moved.equals(kept) || ImportedFiles.mayExist(table, metadata) ? kept : moved)
+        .filter(fields -> !fields.equals(existing))
+        .map(fields -> NameMappingParser.toJson(NameMapping.of(fields)));
+  }
+
+  /**
+   * Adds the fields of {@code current} above {@code lastUsedId}, and those whose name a dropped
+   * field has. With {@code keepsNames}, a field whose name is already mapped is omitted. Otherwise
+   * it takes the name.
    */
   private static MappedFields addFields(
       @Nullable MappedFields existing, MappedFields current, int lastUsedId, boolean keepsNames) {
-    List<MappedField> added =
-        current.fields().stream()
-            .filter(field -> field.id() > lastUsedId)
-            .filter(
-                field ->
-                    !keepsNames
-                        || existing == null
-                        || existing.fields().stream()
-                            .allMatch(other -> Collections.disjoint(other.names(), field.names())))
-            .toList();
+    List<MappedField> existingFields = existing == null ? List.of() : existing.fields();
+    List<MappedField> added = new ArrayList<>();
+    for (MappedField field : current.fields()) {
+      if ((existing == null || existing.field(field.id()) == null)
+          && existingFields.stream()
+              .filter(other -> !Collections.disjoint(other.names(), field.names()))
+              .findAny()
+              .map(
+                  other ->
+                      !keepsNames
+                          && (field.id() > lastUsedId
+                              || (other.id() != null && current.field(other.id()) == null)))
+              .orElse(field.id() > lastUsedId)) {
+        added.add(field);
+      }
+    }
     List<MappedField> fields = new ArrayList<>();
-    for (MappedField field : existing == null ? List.<MappedField>of() : existing.fields()) {
+    for (MappedField field : existingFields) {
       Set<String> names = new TreeSet<>(field.names());
       added.forEach(other -> names.removeAll(other.names()));
       MappedField match = field.id() == null ? null : current.field(field.id());

@@ -67,7 +67,7 @@ final class VersionBuilder {
             : DefinitionChecker.reconcileSchema(job, head.metadata());
     MetadataEditor editor = new MetadataEditor(table, head);
     if (head != null && head.isInCatalog()) {
-      editor.setProperties(ColumnProperties.listChanges(head.metadata(), schema));
+      editor.setProperties(ColumnProperties.listChanges(table, head.metadata(), schema));
     }
     editor.setProperties(job.getPlan().properties());
     FileRemover remover = createRemover(job, ranges, head, schema, editor.getFormatVersion());
@@ -301,7 +301,10 @@ final class VersionBuilder {
     }
   }
 
-  /** Sets this job's property, and removes those of the jobs that are COMMITTED (rule 20). */
+  /**
+   * Sets this job's property, and removes those of the jobs that are COMMITTED, after storing a
+   * second copy of their states (rule 20).
+   */
   private static Map<String, String> listJobPropertyChanges(
       Table table, TableHead head, CommitResult result) {
     String prefix = TableHead.JOB_PROPERTY_PREFIX;
@@ -316,6 +319,8 @@ final class VersionBuilder {
             (jobId, state) -> {
               if (state.status() == JobState.Status.COMMITTED
                   && StateReconciler.belongsToTable(state, Optional.of(head))) {
+                new StateReconciler(table, jobId)
+                    .writeExpiredState(state, Objects.requireNonNull(state.result()), head);
                 changes.put(prefix + jobId, "");
               }
             });

@@ -1,7 +1,5 @@
 package dev.stagewrite.core.job;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Payload;
@@ -9,7 +7,6 @@ import dev.stagewrite.core.table.PartitionTransform;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,14 +28,12 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives {@link FileMetrics} from a Parquet footer. What the footer does not prove stays unknown.
  */
 final class ParquetMetricsReader {
-  private static final int TRAILER_BYTES = 8;
   private static final int MAXIMUM_BOUND_BYTES = 256;
 
   private final Payload file;
@@ -57,7 +52,7 @@ final class ParquetMetricsReader {
   ParquetMetricsReader(Payload file, Schema schema) {
     this.file = file;
     this.schema = schema;
-    this.footer = readFooter(file);
+    this.footer = FooterReader.readFooter(file.getSizeBytes(), file::slice);
     Iterator<SchemaElement> elements = footer.schema.iterator();
     readChildren(elements.next(), schema.asStruct(), elements, false, 0);
   }
@@ -303,26 +298,5 @@ final class ParquetMetricsReader {
               ? element.type_length == fixed.length()
               : type instanceof Types.UUIDType && element.type_length == 16;
     };
-  }
-
-  private static FileMetaData readFooter(Payload file) {
-    try {
-      long trailerOffset = file.getSizeBytes() - TRAILER_BYTES;
-      byte[] trailer =
-          file.slice(Math.max(0, trailerOffset), TRAILER_BYTES)
-              .openStream()
-              .readNBytes((int) Math.min(TRAILER_BYTES, file.getSizeBytes()));
-      if (trailerOffset < 0 || !new String(trailer, US_ASCII).endsWith("PAR1")) {
-        throw new IOException("it does not end with PAR1");
-      }
-      int length = ByteBuffer.wrap(trailer).order(ByteOrder.LITTLE_ENDIAN).getInt();
-      if (length <= 0 || length > trailerOffset) {
-        throw new IOException("its footer has length=" + length);
-      }
-      return Util.readFileMetaData(file.slice(trailerOffset - length, length).openStream());
-    } catch (IOException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT, "The payload is not a Parquet file: " + e.getMessage(), e);
-    }
   }
 }

@@ -10,6 +10,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.AvroHeader;
+import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.DiscardedVersions;
 import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.NewTableChecker;
@@ -129,7 +130,10 @@ public final class StateReconciler {
     }
   }
 
-  /** Creates the second copy of each state whose version an earlier release has expired. */
+  /**
+   * Creates the second copy of each state whose version an earlier release has expired, or a
+   * catalog's engines can expire.
+   */
   public static void completeExpiredStates(Table table, TableHead head) {
     TableLayout layout = table.getLayout();
     Map<Location, String> jobIdOfCopy = new TreeMap<>();
@@ -148,11 +152,13 @@ public final class StateReconciler {
             layout.getExpiredStatesPrefix(),
             ObjectStore.Depth.DESCENDANTS,
             page -> page.objects().forEach(object -> jobIdOfCopy.remove(object.location())));
-    head.metadata()
-        .snapshots()
-        .forEach(
-            snapshot ->
-                jobIdOfCopy.remove(layout.getExpiredState(CommitResult.of(snapshot).jobId())));
+    if (!head.isInCatalog()) {
+      head.metadata()
+          .snapshots()
+          .forEach(
+              snapshot ->
+                  jobIdOfCopy.remove(layout.getExpiredState(CommitResult.of(snapshot).jobId())));
+    }
     table
         .getEnvironment()
         .parallelism()
@@ -167,7 +173,8 @@ public final class StateReconciler {
             });
   }
 
-  private void writeExpiredState(JobState state, CommitResult result, TableHead head) {
+  /** Stores the second copy of the state of a job that is in the history of {@code head}. */
+  public void writeExpiredState(JobState state, CommitResult result, TableHead head) {
     JobState expired = state.toCommitted(result, head.metadata().uuid()).toExpired();
     table
         .getStore()
@@ -308,11 +315,15 @@ public final class StateReconciler {
   }
 
   private void checkNotExpired(TableHead head) {
-    if (head.isInCatalog()) {
-      return;
+    checkNotExpired(head, table.getLayout().getExpiredState(jobId));
+    if (table.getPointer() instanceof CatalogPointer catalog) {
+      catalog
+          .listOtherLayouts(head)
+          .forEach(layout -> checkNotExpired(head, layout.getExpiredState(jobId)));
     }
+  }
 
-    Location copy = table.getLayout().getExpiredState(jobId);
+  private void checkNotExpired(TableHead head, Location copy) {
     CommitResult result = findExpiredState(table, head, copy).map(JobState::result).orElse(null);
     if (result != null
         && stateMachine.findState().filter(found -> found.state().hasEnded()).isEmpty()) {
@@ -327,7 +338,7 @@ public final class StateReconciler {
     }
   }
 
-  /** A catalog's engines and earlier releases expire versions without a copy of the state. */
+  /** Earlier releases stored no second copy of a state. */
   private void checkFilesUnreferenced(TableHead head, long baseVersion) {
 
     List<Snapshot> oldestSnapshots =

@@ -109,13 +109,8 @@ public final class GarbageCollector {
             head ->
                 new ReferencedFiles(table)
                     .readSnapshots(head.metadata().snapshots(), manifest -> true));
-    for (Snapshot snapshot :
-        evidence.head().map(head -> head.metadata().snapshots()).orElse(List.of())) {
-      String jobId =
-          snapshot.summary() == null ? null : snapshot.summary().get(TableHead.JOB_ID_PROPERTY);
-      if (jobId != null && !isDryRun && unknownLocations.removeAll(getJobPrefixes(jobId))) {
-        new StateReconciler(table, jobId).reconcileState();
-      }
+    if (!isDryRun) {
+      evidence.head().ifPresent(head -> completeStates(head, unknownLocations));
     }
     Deleter deleter = new Deleter(store, isDryRun);
     parallelism
@@ -125,11 +120,15 @@ public final class GarbageCollector {
             job -> collectUnlessClean(job.getKey(), job.getValue(), evidence, deleter));
     Predicate<Location> isOldMetadata =
         findOldMetadata(evidence.head().filter(head -> !head.isInCatalog()));
+    List<ObjectInfo> looseGarbage =
+        ForeignMetadata.excludeFiles(
+            table,
+            looseObjects.stream()
+                .filter(file -> isProbe(file.location()) || isOldMetadata.test(file.location()))
+                .toList(),
+            unknownLocations);
     evidence.validator().validateTable();
-    deleter.deleteObjects(
-        looseObjects.stream()
-            .filter(object -> isProbe(object.location()) || isOldMetadata.test(object.location()))
-            .toList());
+    deleter.deleteObjects(looseGarbage);
     List<ObjectStore.IncompleteUpload> temporaryFiles =
         listTemporaryFiles(uploads, states.keySet());
     parallelism.forEach(temporaryFiles, deleter::abortUpload);
@@ -152,6 +151,20 @@ public final class GarbageCollector {
                     && layout.findPointerValue(location).isEmpty())
         .forEach(unknownLocations::add);
     return deleter.createReport(abortedJobs, activeJobs, unknownLocations);
+  }
+
+  /** Rebuilds the lost states of retained jobs and, in a catalog, creates missing second copies. */
+  private void completeStates(TableHead head, Set<Location> unknownLocations) {
+    for (Snapshot snapshot : head.metadata().snapshots()) {
+      String jobId =
+          snapshot.summary() == null ? null : snapshot.summary().get(TableHead.JOB_ID_PROPERTY);
+      if (jobId != null && unknownLocations.removeAll(getJobPrefixes(jobId))) {
+        new StateReconciler(table, jobId).reconcileState();
+      }
+    }
+    if (head.isInCatalog()) {
+      StateReconciler.completeExpiredStates(table, head);
+    }
   }
 
   /**

@@ -196,7 +196,8 @@ public final class TableDropper {
                 unknownLocations.add(object.location());
               }
             }
-            deleter.deleteObjects(ownObjects);
+            deleter.deleteObjects(
+                ForeignMetadata.excludeFiles(table, ownObjects, unknownLocations));
           });
       table
           .getEnvironment()

@@ -1,17 +1,22 @@
 package dev.stagewrite.core.table;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
 
 /** Finds the versions of a catalog table that other engines have undone, and not restored. */
-record CatalogAncestry(TableMetadata metadata) {
+record CatalogAncestry(TableMetadata metadata, FileIO fileIo) {
 
   /**
    * Returns the versions between the retained ancestors of the current one, and those that a job's
@@ -37,6 +42,9 @@ record CatalogAncestry(TableMetadata metadata) {
           .ifPresent(versions::or);
       endVersion = ancestor.sequenceNumber();
     }
+    if (!ancestors.isEmpty()) {
+      addVersionsAfterExpiredParent(ancestors.get(ancestors.size() - 1), versions);
+    }
     ancestors.forEach(ancestor -> clearRestoredVersions(ancestor, versions));
     return versions;
   }
@@ -50,6 +58,34 @@ record CatalogAncestry(TableMetadata metadata) {
         .filter(snapshot -> !getSummary(snapshot).containsKey(TableHead.JOB_ID_PROPERTY))
         .forEach(snapshot -> versions.clear(Math.toIntExact(snapshot.sequenceNumber())));
     return versions;
+  }
+
+  /** A manifest that {@code oldest} inherited from its parent has that parent's version. */
+  private void addVersionsAfterExpiredParent(Snapshot oldest, BitSet versions) {
+    Long parentId = oldest.parentId();
+    if (parentId == null || oldest.sequenceNumber() <= 1) {
+      return;
+    }
+    List<ManifestFile> manifests;
+    try {
+      manifests = oldest.allManifests(fileIo);
+    } catch (RuntimeException e) {
+      if (e instanceof StagewriteException failure
+          && failure.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      // An expiry may be deleting the list, and a damaged old version must not prevent commits.
+      return;
+    }
+    manifests.stream()
+        .filter(manifest -> manifest.sequenceNumber() < oldest.sequenceNumber())
+        .max(Comparator.comparingLong(ManifestFile::sequenceNumber))
+        .filter(manifest -> parentId.equals(manifest.snapshotId()))
+        .ifPresent(
+            manifest ->
+                versions.set(
+                    Math.toIntExact(manifest.sequenceNumber() + 1),
+                    Math.toIntExact(oldest.sequenceNumber())));
   }
 
   /**

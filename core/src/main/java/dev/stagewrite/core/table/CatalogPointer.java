@@ -82,10 +82,15 @@ public final class CatalogPointer implements VersionPointer {
 
   /** Returns the keys that a job's state has under the other names that the table has had. */
   public List<Location> listOtherStates(TableHead head, String jobId) {
+    return listOtherLayouts(head).stream().map(layout -> layout.getJobState(jobId)).toList();
+  }
+
+  /** Returns the keys of the states under each other name that the table has had. */
+  public List<TableLayout> listOtherLayouts(TableHead head) {
     return new JobProperties(head)
         .listStatePaths().stream()
             .filter(path -> !path.equals(formatStatePath(name)))
-            .map(path -> new TableLayout(getStateLocation().resolve(path)).getJobState(jobId))
+            .map(path -> new TableLayout(getStateLocation().resolve(path)))
             .toList();
   }
 
@@ -123,7 +128,8 @@ public final class CatalogPointer implements VersionPointer {
     if (known != null && metadata.filter(found -> found.uuid().equals(known.uuid())).isEmpty()) {
       throw describeReplacement(known.uuid());
     }
-    Optional<TableHead> head = metadata.map(TableHead::ofCatalog);
+    Optional<TableHead> head =
+        metadata.map(found -> TableHead.ofCatalog(found, new StoreFileIo(environment.store())));
     head.ifPresent(found -> knownHead = found);
     return head;
   }

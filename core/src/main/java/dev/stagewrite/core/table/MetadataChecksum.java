@@ -37,10 +37,10 @@ public final class MetadataChecksum {
    * @throws StagewriteException CORRUPT_DATA if the file is damaged
    */
   public static boolean verifyChecksum(Location location, byte[] content) {
-    String header = new String(content, 0, Math.min(content.length, CONTENT_OFFSET), ISO_8859_1);
-    if (content.length < CONTENT_OFFSET || !header.startsWith(PREFIX)) {
+    if (!hasChecksum(content)) {
       return false;
     }
+    String header = new String(content, 0, CONTENT_OFFSET, ISO_8859_1);
     if (!header.endsWith(Digests.formatCrc32c(content, CONTENT_OFFSET))) {
       throw StagewriteException.of(
           ErrorCode.CORRUPT_DATA,
@@ -49,5 +49,11 @@ public final class MetadataChecksum {
           header.substring(PREFIX.length()));
     }
     return true;
+  }
+
+  /** Returns whether a metadata file starts with a checksum, which need not match. */
+  static boolean hasChecksum(byte[] content) {
+    return content.length >= CONTENT_OFFSET
+        && new String(content, 0, CONTENT_OFFSET, ISO_8859_1).startsWith(PREFIX);
   }
 }

@@ -1,10 +1,13 @@
 package dev.stagewrite.core.table;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,43 +40,55 @@ public final class NewTableChecker {
   }
 
   /**
-   * A job or copy creates a state before any metadata file. That state would let {@code drop}
-   * delete another engine's metadata files, which have the same names.
+   * A job or copy creates a state before any metadata file. A job must not depend on listings, so
+   * only the requests that follow a listed metadata file must succeed.
    */
   private static void checkOwner(Table table) {
     TableLayout layout = table.getLayout();
     ObjectStore store = table.getStore();
     Optional<Location> foreignFile =
-        callIfPermitted(
-            () ->
-                store
-                    .listPage(layout.getMetadataPrefix(), ObjectStore.Depth.CHILDREN, null)
-                    .objects()
-                    .stream()
-                    .map(ObjectInfo::location)
-                    .filter(location -> location.getName().endsWith(".metadata.json"))
-                    .findFirst()
-                    .filter(
-                        location ->
-                            store
-                                .getObject(location)
-                                .filter(
-                                    file ->
-                                        !MetadataChecksum.verifyChecksum(location, file.content()))
-                                .isPresent())
-                    .filter(
-                        location ->
-                            store
-                                .listPage(
-                                    layout.getStatesPrefix(), ObjectStore.Depth.CHILDREN, null)
-                                .prefixes()
-                                .isEmpty()),
-            Optional.empty());
+        listMetadataFiles(table).stream()
+            .flatMap(
+                location ->
+                    store.getObject(location).map(file -> Map.entry(location, file)).stream())
+            .findFirst()
+            .filter(file -> !MetadataChecksum.hasChecksum(file.getValue().content()))
+            .map(Map.Entry::getKey)
+            .filter(location -> !hasPrefixes(store, layout.getStatesPrefix()));
     if (foreignFile.isPresent()) {
       throw StagewriteException.ofInvalidInput(
           "Cannot create table %s: that location has %s and no job states, so it holds another engine's table. Use another location, or name the table as iceberg://CATALOG/NAMESPACE/TABLE",
           table.getLocation(), foreignFile.get());
     }
+  }
+
+  /** Returns the metadata files on the pages before the first one that fails. */
+  private static List<Location> listMetadataFiles(Table table) {
+    List<Location> files = new ArrayList<>();
+    return callIfPermitted(
+        () -> {
+          table
+              .getStore()
+              .forEachPage(
+                  table.getLayout().getMetadataPrefix(),
+                  ObjectStore.Depth.CHILDREN,
+                  page ->
+                      page.objects().stream()
+                          .map(ObjectInfo::location)
+                          .filter(location -> location.getName().endsWith(".metadata.json"))
+                          .forEach(files::add));
+          return files;
+        },
+        files);
+  }
+
+  /** A page can be empty although a later one is not. */
+  private static boolean hasPrefixes(ObjectStore store, Location parent) {
+    ListPage page = store.listPage(parent, ObjectStore.Depth.CHILDREN, null);
+    while (page.prefixes().isEmpty() && page.nextToken() != null) {
+      page = store.listPage(parent, ObjectStore.Depth.CHILDREN, page.nextToken());
+    }
+    return !page.prefixes().isEmpty();
   }
 
   private static void checkAncestors(Table table) {

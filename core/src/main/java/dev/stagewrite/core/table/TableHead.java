@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * @param pointerValue such as {@code 00007-<uuid>}
  * @param hasPointerRecord whether the pointer record of this number existed (rule 25)
  * @param hasChecksum false if release 0.1.0, which creates no pointer records, wrote the metadata
+ * @param catalogFileIo reads the manifest lists of a catalog table; null for any other
  */
 public record TableHead(
     String pointerValue,
     String pointerEtag,
     TableMetadata metadata,
     boolean hasPointerRecord,
-    boolean hasChecksum) {
+    boolean hasChecksum,
+    @Nullable FileIO catalogFileIo) {
   /** The snapshot summary property that names the job. */
   public static final String JOB_ID_PROPERTY = "stagewrite.job-id";
 
@@ -46,11 +49,21 @@ public record TableHead(
   private static final Pattern POINTER_PATTERN =
       Pattern.compile("([0-9]{5,18})-[0-9a-f-]{36}(" + StoredChecks.POINTER_SUFFIX + ")?");
 
+  /** Creates the head of a table outside a catalog. */
+  public TableHead(
+      String pointerValue,
+      String pointerEtag,
+      TableMetadata metadata,
+      boolean hasPointerRecord,
+      boolean hasChecksum) {
+    this(pointerValue, pointerEtag, metadata, hasPointerRecord, hasChecksum, null);
+  }
+
   /**
    * Returns the head of a catalog table, which has no pointer value and needs no pointer record.
    */
-  static TableHead ofCatalog(TableMetadata metadata) {
-    return new TableHead("", "", metadata, true, true);
+  static TableHead ofCatalog(TableMetadata metadata, FileIO fileIo) {
+    return new TableHead("", "", metadata, true, true, fileIo);
   }
 
   public boolean isInCatalog() {
@@ -127,8 +140,8 @@ public record TableHead(
 
   /** Returns whether a rollback undid {@code version}, which need not be retained. */
   public boolean isRolledBack(long version) {
-    return (isInCatalog()
-            ? new CatalogAncestry(metadata).findRolledBackVersions()
+    return (catalogFileIo != null
+            ? new CatalogAncestry(metadata, catalogFileIo).findRolledBackVersions()
             : getRolledBackVersions())
         .get(Math.toIntExact(version));
   }
@@ -138,8 +151,8 @@ public record TableHead(
    * ones.
    */
   BitSet getRolledBackVersions() {
-    if (isInCatalog()) {
-      return new CatalogAncestry(metadata).selectVersionsToRecord();
+    if (catalogFileIo != null) {
+      return new CatalogAncestry(metadata, catalogFileIo).selectVersionsToRecord();
     }
     BitSet versions =
         Intervals.parseIndexes(

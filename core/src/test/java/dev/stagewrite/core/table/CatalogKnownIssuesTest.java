@@ -12,6 +12,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
+import java.io.IOException;
 import java.util.List;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -46,8 +47,10 @@ class CatalogKnownIssuesTest {
     fixture.commitJob("undone", APPEND, "b");
     engine.rollBack(1);
     engine.appendRow("c");
+    engine.appendRow("d");
     engine.expireVersion(1);
     engine.expireVersion(2);
+    engine.expireVersion(3);
 
     expectFailure(() -> assertThat(fixture.table.loadHead().isRolledBack(2)).isTrue());
   }
@@ -87,7 +90,8 @@ class CatalogKnownIssuesTest {
   }
 
   @Test
-  void nameMappingFindsRetypedColumn() {
+  void nameMappingFindsRetypedColumnBesideImportedFile() throws IOException {
+    engine.addParquetFile(false);
     String property = "schema.name-mapping.default";
     engine.changeTable(
         table ->

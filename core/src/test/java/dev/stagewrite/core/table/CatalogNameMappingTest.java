@@ -1,0 +1,118 @@
+package dev.stagewrite.core.table;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.core.testing.TestTable;
+import java.io.IOException;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A name is mapped to its current field, unless an imported file needs the earlier one. */
+class CatalogNameMappingTest {
+  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
+  private static final String PROPERTY = "schema.name-mapping.default";
+
+  @AutoClose private TestCatalog catalog;
+  private TestTable fixture;
+  private OtherEngine engine;
+
+  @BeforeEach
+  void startCatalog() throws Exception {
+    catalog = new TestCatalog(TestTable.LOCATION);
+    fixture =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/invoices"),
+            Catalogs.of(catalog.getProperties()));
+    engine = new OtherEngine(catalog, fixture, INVOICES);
+    fixture.commitJob("base", APPEND, "a");
+    engine.changeTable(
+        table ->
+            table
+                .updateProperties()
+                .set(PROPERTY, NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit());
+  }
+
+  @Test
+  void retypedColumnTakesNameIfAllFilesHaveFieldIds() throws IOException {
+    engine.addParquetFile(true);
+
+    retypeAmount();
+
+    assertThat(getMappedId()).isEqualTo(3);
+  }
+
+  @Test
+  void retypedColumnTakesNameOnceImportedFileHasExpired() throws IOException {
+    engine.addParquetFile(false);
+    retypeAmount();
+    appendNothing("before-expiry");
+    assertThat(getMappedId()).isEqualTo(2);
+    engine.expireVersion(2);
+
+    appendNothing("after-expiry");
+
+    assertThat(getMappedId()).isEqualTo(3);
+  }
+
+  @Test
+  void columnThatIsAddedAgainTakesName() {
+    engine.changeTable(table -> table.updateSchema().deleteColumn("amount").commit());
+
+    fixture.commitJob("add", APPEND, "b");
+
+    assertThat(getMappedId()).isEqualTo(3);
+  }
+
+  @Test
+  void columnThatIsAddedAgainDoesNotReadDroppedValuesOfImportedFile() throws IOException {
+    engine.addParquetFile(false);
+    engine.changeTable(table -> table.updateSchema().deleteColumn("amount").commit());
+    fixture.commitJob("add", APPEND, "b");
+    engine.expireVersion(1);
+    engine.expireVersion(2);
+
+    appendNothing("after-expiry");
+
+    assertThat(getMappedId()).isEqualTo(2);
+  }
+
+  @Test
+  void appendKeepsMappingThatUserEdited() {
+    String mapping = "[{\"field-id\":1,\"names\":[\"amount\"]}]";
+    engine.changeTable(table -> table.updateProperties().set(PROPERTY, mapping).commit());
+
+    appendNothing("append");
+
+    assertThat(fixture.table.loadHead().metadata().properties()).containsEntry(PROPERTY, mapping);
+  }
+
+  private void retypeAmount() {
+    Schema schema = new Schema(Types.NestedField.optional(1, "amount", Types.StringType.get()));
+    new Committer(fixture.openJob("retype", OVERWRITE, schema, 0)).commitJob();
+  }
+
+  private void appendNothing(String jobId) {
+    new Committer(fixture.openJob(jobId, APPEND, fixture.table.loadHead().metadata().schema(), 0))
+        .commitJob();
+  }
+
+  private int getMappedId() {
+    return NameMappingParser.fromJson(
+            fixture.table.loadHead().metadata().properties().get(PROPERTY))
+        .asMappedFields()
+        .id("amount");
+  }
+}
