@@ -10,6 +10,6 @@
 That frees their permits on the replicas too. The time comes from `TCP_INFO`, because the receive watermark hides a slow sender's bytes, and excludes the node's own pauses.
 Replicas abort nothing themselves: they receive whole chunks, so they cannot tell a slow client from a stalled one.
 
-**Cost.** At the limit, a sender that pauses for 5 s must retry. Slow senders keep their permits, and so does a lost store node on its peers, for up to 2 minutes.
+**Cost.** At the limit, a sender that pauses for 5 s must retry. Slow senders keep their permits. Those of a lost store node were [fixed later](bug-lost-node-holds-permits.md).
 
 **Test.** `StalledUploadTest`. Without the fix, the stalled connections of both tests stayed open.

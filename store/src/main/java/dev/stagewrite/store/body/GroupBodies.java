@@ -57,6 +57,7 @@ public final class GroupBodies {
   private final @Nullable BodyFiles files;
   private final @Nullable HedgedCaller peerCaller;
   private final HolderMonitor holderMonitor = new HolderMonitor();
+  private final SenderMonitor senderMonitor;
   private final SlowNodes slowNodes = new SlowNodes();
 
   /** The latest segments of which no replica had an intact copy. */
@@ -67,6 +68,7 @@ public final class GroupBodies {
     this.environment = environment;
     this.groupIndex = groupIndex;
     this.files = files;
+    senderMonitor = new SenderMonitor(environment);
     List<Integer> peers = new ArrayList<>(environment.topology().getOtherMembers(groupIndex));
     // Different nodes prefer different replicas.
     Collections.rotate(peers, environment.topology().nodeIndex());
@@ -132,7 +134,10 @@ public final class GroupBodies {
   public Future<Void> receiveFile(BodyId body, HttpServerRequest request) {
     return environment
         .uploadLimiter()
-        .admitUpload(() -> receiveAdmittedFile(body, request))
+        .admitUpload(
+            () ->
+                senderMonitor.monitorUpload(
+                    body.nodeIndex(), request, receiveAdmittedFile(body, request)))
         .onFailure(failure -> ChunkReceiver.discardBody(request));
   }
 

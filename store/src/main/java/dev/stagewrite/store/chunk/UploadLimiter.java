@@ -2,6 +2,7 @@ package dev.stagewrite.store.chunk;
 
 import dev.stagewrite.store.backend.StoreException;
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -12,6 +13,11 @@ import java.util.function.Supplier;
  * peers take at most three quarters of it. Thread-safe.
  */
 public final class UploadLimiter {
+  /** An upload that has received no byte for this time may be closed at the limit. */
+  public static final long STALL_TIMEOUT_MILLIS = 5000;
+
+  private static final long STALL_CHECK_INTERVAL_MILLIS = 1000;
+
   /** Identifies a refusal, also within the failure of an upload that its replicas refused. */
   private static final String REFUSAL_SUFFIX = " uploads, the limit for its -Xmx";
 
@@ -58,8 +64,25 @@ public final class UploadLimiter {
             });
   }
 
+  /**
+   * Runs {@code check} periodically on this context while saturated, until {@code upload}
+   * completes.
+   */
+  public void scheduleStallChecks(Future<?> upload, Runnable check) {
+    Vertx vertx = Vertx.currentContext().owner();
+    long timerId =
+        vertx.setPeriodic(
+            STALL_CHECK_INTERVAL_MILLIS,
+            unused -> {
+              if (isSaturated()) {
+                check.run();
+              }
+            });
+    upload.onComplete(unused -> vertx.cancelTimer(timerId));
+  }
+
   /** Returns whether no permit is free, or this node or a replica has just refused an upload. */
-  public boolean isSaturated() {
+  private boolean isSaturated() {
     return permits.availablePermits() == 0 || System.nanoTime() - refusedAtNanos < SATURATION_NANOS;
   }
 }

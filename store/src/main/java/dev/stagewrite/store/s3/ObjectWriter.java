@@ -78,7 +78,7 @@ final class ObjectWriter {
     ValueWriter writer =
         store.startWrite(
             storeKey, body.getSizeBytes(), WriteHints.parseHeaders(request.getHeaders()));
-    return body.writeTo(writer, uploadLimiter::isSaturated)
+    return body.writeTo(writer, uploadLimiter)
         // The bucket can be deleted while a long body arrives.
         .compose(verified -> buckets.requireBucket(request.getBucket()).map(verified))
         .onFailure(unused -> writer.discardValue())

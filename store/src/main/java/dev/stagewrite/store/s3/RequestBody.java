@@ -1,13 +1,15 @@
 package dev.stagewrite.store.s3;
 
+import static dev.stagewrite.store.chunk.UploadLimiter.STALL_TIMEOUT_MILLIS;
+
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkReceiver;
+import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Base64;
@@ -16,7 +18,6 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,6 @@ final class RequestBody {
   private static final int MD5_LIMIT_BYTES = 64 << 10;
   // The backend buffers by itself, and leaves an append incomplete only as backpressure.
   private static final long PENDING_LIMIT_BYTES = 256 << 10;
-  private static final long STALL_TIMEOUT_MILLIS = 5000;
-  private static final long STALL_CHECK_INTERVAL_MILLIS = 1000;
   private final S3Request request;
   private final long sizeBytes;
   private final String payloadHash;
@@ -111,24 +110,15 @@ final class RequestBody {
 
   /**
    * Passes the decoded bytes to {@code writer}. They are verified only when the result succeeds.
-   * Fails with 503 if the sender stalls while {@code isSaturated} is true.
+   * Fails with 503 if the sender stalls while {@code limiter} is saturated.
    */
-  Future<Verified> writeTo(ValueWriter writer, BooleanSupplier isSaturated) {
+  Future<Verified> writeTo(ValueWriter writer, UploadLimiter limiter) {
     if (decoder == null && sizeBytes >= ChunkPool.SMALL_CHUNK_BYTES) {
       ChunkReceiver.enableChunks(request.getHttp());
     }
     Future<Verified> verified = streamTo(writer::appendData);
     if (sizeBytes > BodyId.INLINE_LIMIT_BYTES) {
-      Vertx vertx = Vertx.currentContext().owner();
-      long timerId =
-          vertx.setPeriodic(
-              STALL_CHECK_INTERVAL_MILLIS,
-              unused -> {
-                if (isSaturated.getAsBoolean()) {
-                  abortIfStalled();
-                }
-              });
-      verified.onComplete(unused -> vertx.cancelTimer(timerId));
+      limiter.scheduleStallChecks(verified, this::abortIfStalled);
     }
     return verified;
   }

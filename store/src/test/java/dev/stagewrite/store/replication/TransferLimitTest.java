@@ -10,8 +10,10 @@ import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import dev.stagewrite.store.state.BodyId;
+import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,35 @@ class TransferLimitTest {
       cluster.putValue(0, "key", VALUE);
       waitUntil("the permit is released", () -> permits.availablePermits() == 1);
       waitUntil("node 2 has repaired its copy", () -> cluster.listBodyFiles(2).size() == 1);
+      assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
+    }
+  }
+
+  @Test
+  void replicaClosesStalledUploadsOnlyOfUnreachableNode() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.startAll();
+      Semaphore permits =
+          cluster.getGroupField(2, 0, "environment.uploadLimiter.permits", Semaphore.class);
+      permits.drainPermits();
+      permits.release(2);
+      for (int node : List.of(1, 0)) {
+        cluster.runCall(
+            node,
+            store -> store.startWrite("key", 2L * VALUE.length).appendData(Buffer.buffer(VALUE)));
+        waitUntil("the upload has a permit", () -> permits.availablePermits() == node);
+      }
+      waitUntil("both uploads have a file", () -> cluster.listBodyFiles(2).size() == 2);
+
+      long startNanos = System.nanoTime();
+      cluster.isolateNode(0);
+      waitUntil("a permit is released", () -> permits.availablePermits() > 0);
+
+      // The idle timeout of a peer connection is 120 s.
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(90));
+      cluster.putValue(1, "key", VALUE);
+      waitUntil("only the upload of node 1 has a permit", () -> permits.availablePermits() == 1);
       assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
     }
   }
