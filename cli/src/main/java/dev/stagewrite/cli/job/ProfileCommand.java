@@ -50,12 +50,12 @@ public final class ProfileCommand implements Callable<Integer> {
   private record StageRow(
       int stage,
       String batches,
-      double seconds,
+      String seconds,
       String input,
-      long rows,
+      String rows,
       String output,
       String spill,
-      int retries,
+      String retries,
       String fetch,
       String queue,
       String compute,
@@ -72,15 +72,16 @@ public final class ProfileCommand implements Callable<Integer> {
                   + times.uploadMillis());
       LongFunction<String> toPercent =
           millis -> Math.round(100.0 * (double) millis / (double) totalMillis) + "%";
+      String prefix = stage.measuredBatchCount() < stage.stagedBatchCount() ? ">=" : "";
       return new StageRow(
           stage.stageIndex(),
           stage.stagedBatchCount() + "/" + Objects.toString(stage.batchCount(), "?"),
-          stage.durationMillis() / 1e3,
-          ByteSizes.formatSize(stage.inputSizeBytes()),
-          stage.rowCount(),
-          ByteSizes.formatSize(stage.outputSizeBytes()),
-          ByteSizes.formatSize(stage.spilledBytes()),
-          stage.retryCount(),
+          prefix + stage.durationMillis() / 1e3,
+          prefix + ByteSizes.formatSize(stage.inputSizeBytes()),
+          prefix + stage.rowCount(),
+          prefix + ByteSizes.formatSize(stage.outputSizeBytes()),
+          prefix + ByteSizes.formatSize(stage.spilledBytes()),
+          prefix + stage.retryCount(),
           toPercent.apply(times.fetchMillis()),
           toPercent.apply(times.waitMillis()),
           toPercent.apply(times.computeMillis()),

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The measurements of one query stage. {@link StageProgress} describes the first components.
  *
  * @param measuredBatchCount the batches in the sums, which exclude those before a failover or
- *     restart
+ *     restart; {@code rowCount} and {@code outputSizeBytes} of a published stage include them
  * @param startMillis when the stage opened, counted from the start of the job's first stage
  * @param retryCount the attempts beyond the first of each batch
  * @param slowestBatches the longest attempts, running ones included, slowest first
@@ -50,8 +50,9 @@ public record StageProfile(
         stageIndex, description, dependencies, status, batchCount, stagedBatchCount);
   }
 
-  /** Returns a copy in which {@code change} was applied to each of the slowest batches. */
-  public StageProfile mapSlowestBatches(UnaryOperator<BatchProfile> change) {
+  /** Returns a copy with other output totals, and {@code change} applied to the slowest batches. */
+  public StageProfile withDetails(
+      long rowCount, long outputSizeBytes, UnaryOperator<BatchProfile> change) {
     return new StageProfile(
         stageIndex,
         description,

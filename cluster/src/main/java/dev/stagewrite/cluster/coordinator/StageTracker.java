@@ -4,6 +4,7 @@ import dev.stagewrite.cluster.api.BatchProfile;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.exchange.ExchangeCleaner;
 import dev.stagewrite.cluster.messages.Assignment;
@@ -18,6 +19,7 @@ import dev.stagewrite.cluster.scheduling.OpenedStage;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
@@ -356,10 +358,18 @@ final class StageTracker implements JobListener {
             durationMillis,
             planningMillis,
             unmeasuredMillis,
-            statistics.stages().stream()
-                .map(stage -> stage.mapSlowestBatches(this::describeInput))
-                .toList(),
+            statistics.stages().stream().map(this::completeStageProfile).toList(),
             statistics.timeline());
+  }
+
+  /** Unlike the scheduler, the committer knows the published batches of earlier trackers. */
+  private StageProfile completeStageProfile(StageProfile stage) {
+    if (!job.getPlan().stages().get(stage.stageIndex()).isPublished()
+        || stage.measuredBatchCount() == stage.stagedBatchCount()) {
+      return stage.withDetails(stage.rowCount(), stage.outputSizeBytes(), this::describeInput);
+    }
+    StagedTotals totals = committer.getPublishedTotals(stage.stageIndex());
+    return stage.withDetails(totals.rowCount(), totals.sizeBytes(), this::describeInput);
   }
 
   private BatchProfile describeInput(BatchProfile batch) {

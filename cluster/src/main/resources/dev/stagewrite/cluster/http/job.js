@@ -64,15 +64,16 @@ function renderStages(stages) {
     `${Math.round(100 * batchTimes[name] / (Object.values(batchTimes).reduce((sum, millis) => sum + millis) || 1))}%`;
   const getSkew = ({ slowestBatches, measuredBatchCount, batchTimes }) =>
     (slowestBatches[0]?.durationMillis ?? 0) * measuredBatchCount / (batchTimes.computeMillis + batchTimes.uploadMillis || 1);
+  const markLowerBound = (stage, value, format = (count) => count) =>
+    stage.measuredBatchCount < stage.stagedBatchCount ? `at least ${format(value).toLocaleString("en-US")}` : format(value);
   renderTable("stages", stages, "The job has no plan yet.", {
     "Stage": (stage) => `${stage.stageIndex}: ${stage.description}`,
     "Batches": formatBatchCounts,
-    "Time": (stage) => formatSeconds(stage.durationMillis),
-    "Input": (stage) => formatSize(stage.inputSizeBytes),
-    "Rows": (stage) => stage.measuredBatchCount < stage.stagedBatchCount
-      ? `${numberFormat.format(stage.rowCount)} in ${numberFormat.format(stage.measuredBatchCount)} measured batches` : stage.rowCount,
-    "Output": (stage) => formatSize(stage.outputSizeBytes),
-    "Spill": (stage) => formatSize(stage.spilledBytes),
+    "Time": (stage) => markLowerBound(stage, stage.durationMillis, formatSeconds),
+    "Input": (stage) => markLowerBound(stage, stage.inputSizeBytes, formatSize),
+    "Rows": (stage) => markLowerBound(stage, stage.rowCount),
+    "Output": (stage) => markLowerBound(stage, stage.outputSizeBytes, formatSize),
+    "Spill": (stage) => markLowerBound(stage, stage.spilledBytes, formatSize),
     "Retries": (stage) => stage.retryCount,
     "Slowest/mean": (stage) => stage.batchCount === 1 ? 1 : getSkew(stage),
     "Fetch": formatShare("fetchMillis"),

@@ -114,6 +114,26 @@ class JobApiTest {
   }
 
   @Test
+  void profileOfResumedJobCountsPublishedRowsOfEarlierRun() {
+    cluster.startCoordinator();
+    cluster.startWorker(2);
+    Map<String, Object> query =
+        createQuery("SELECT customer AS id, count(*) AS row_count FROM events GROUP BY customer");
+    for (boolean shouldCommit : List.of(false, true)) {
+      callOperation("submit", Map.of("query", query, "shouldCommit", shouldCommit), 200);
+      cluster.createClient().followJob(getKey(), progress -> {});
+    }
+
+    JsonNode profile = callOperation("profile", getKey(), 200);
+
+    assertThat(profile.at("/stages/1/measuredBatchCount").asInt()).isZero();
+    assertThat(profile.at("/stages/1/rowCount").asLong()).isEqualTo(20);
+    assertThat(profile.at("/stages/1/outputSizeBytes").asLong())
+        .isPositive()
+        .isEqualTo(profile.at("/result/sizeBytes").asLong());
+  }
+
+  @Test
   void reportsRollbackOfJobThatSameCoordinatorCommitted() {
     cluster.startCoordinator();
     cluster.startWorker(2);

@@ -167,6 +167,14 @@ public final class Committer {
     return collector.getTotals();
   }
 
+  /** Returns the part of {@link #getStagedTotals} that a published stage has. */
+  public StagedTotals getPublishedTotals(int stageIndex) {
+    // The ranges of format version 1 span both stages, of which one is published.
+    return job.getGeneration(stageIndex) == 0
+        ? collector.getTotals()
+        : collector.sumTotals(index -> job.getPlan().getStageIndex(index) == stageIndex);
+  }
+
   /**
    * Returns the files that a commit would add to the table.
    *

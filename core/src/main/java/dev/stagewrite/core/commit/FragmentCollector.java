@@ -25,6 +25,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,8 +140,14 @@ final class FragmentCollector {
     }
   }
 
-  synchronized StagedTotals getTotals() {
+  StagedTotals getTotals() {
+    return sumTotals(firstBatchIndex -> true);
+  }
+
+  /** Sums the ranges whose first batch index satisfies {@code filter}. */
+  synchronized StagedTotals sumTotals(IntPredicate filter) {
     return ranges.stream()
+        .filter(range -> filter.test(range.batches.firstBatchIndex()))
         .map(range -> range.totals)
         .reduce(StagedTotals.ZERO, StagedTotals::addTotals);
   }

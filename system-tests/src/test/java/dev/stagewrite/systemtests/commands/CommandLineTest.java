@@ -113,6 +113,19 @@ class CommandLineTest {
   }
 
   @Test
+  void profileOfResumedJobMarksLowerBounds() throws Exception {
+    String job = " --table resumed --job-id first";
+    String run = "run --input events=events" + job;
+    installation.runCommand(run + " --no-commit", "--sql", SQL).parseJson();
+    installation.runCommand(run, "--sql", SQL).parseJson();
+    assertThat(
+            installation
+                .runProgram(List.of(("bin/stagewrite job profile" + job).split(" ")))
+                .output())
+        .contains(">=300");
+  }
+
+  @Test
   void publishesFilesOfAnotherProgram() throws Exception {
     String job = " --table imported --job-id first";
     installation
