@@ -2,6 +2,7 @@ package dev.stagewrite.query.encoder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.engine.RowSlices;
 import dev.stagewrite.query.type.SqlType;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -78,7 +79,12 @@ public final class ChunkEncoder implements AutoCloseable {
         1 + sizeBytes / Math.min(MAXIMUM_SLICE_BYTES, 1 + options.targetFileSizeBytes() / 12);
     int sliceLength = (int) Math.max(1, rowCount / sliceCount);
     for (int firstRow = 0; firstRow < rowCount; firstRow += rows.count()) {
-      int count = Math.min(sliceLength, rowCount - firstRow);
+      int start = firstRow;
+      int count =
+          RowSlices.limitRowCount(
+              Math.min(sliceLength, rowCount - start),
+              sizeBytes,
+              length -> FieldReader.measureRange(readers, start, start + length));
       count = copier == null ? count : copier.limitRowCount(count);
       if (rows.count() != count || rows.indexes()[0] != firstRow) {
         rows = Entries.ofRange(firstRow, count);

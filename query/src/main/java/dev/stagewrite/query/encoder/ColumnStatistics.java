@@ -18,6 +18,9 @@ final class ColumnStatistics {
   private static final int MANIFEST_BOUND_LENGTH = 16;
   private static final int FOOTER_BOUND_LENGTH = 64;
 
+  /** Holds more characters than any stored bound, so the bounds of a prefix equal the value's. */
+  private static final int RETAINED_PREFIX_BYTES = 1024;
+
   private final LeafColumn column;
   private final Comparator<Object> comparator;
   private long entryCount;
@@ -64,12 +67,21 @@ final class ColumnStatistics {
     }
   }
 
+  /** Keeps only a prefix of a long string, because no memory limit counts the bounds. */
   void addBounds(ValueBuffer values) {
+    addPrefixBounds(values, RETAINED_PREFIX_BYTES);
+  }
+
+  void addExactBounds(ValueBuffer values) {
+    addPrefixBounds(values, Integer.MAX_VALUE);
+  }
+
+  private void addPrefixBounds(ValueBuffer values, int prefixBytes) {
     if (values.getCount() == 0) {
       return;
     }
     if (values.isBinary()) {
-      addStringBounds(values);
+      addStringBounds(values, prefixBytes);
     } else if (isFloatingPoint()) {
       addFloatingPointBounds(values);
     } else {
@@ -152,7 +164,7 @@ final class ColumnStatistics {
     }
   }
 
-  private void addStringBounds(ValueBuffer values) {
+  private void addStringBounds(ValueBuffer values, int prefixBytes) {
     // Decimals are signed; inverting the top bit of other prefixes makes signed order equal byte
     // order.
     long inversion = column.type() instanceof Types.DecimalType ? 0 : Long.MIN_VALUE;
@@ -185,7 +197,9 @@ final class ColumnStatistics {
         highestSecond = second;
       }
     }
-    addRange(column.toObject(values.getString(lowest)), column.toObject(values.getString(highest)));
+    addRange(
+        column.toObject(values.getTruncatedString(lowest, prefixBytes)),
+        column.toObject(values.getTruncatedString(highest, prefixBytes)));
   }
 
   private void addRange(Object lowest, Object highest) {

@@ -206,6 +206,36 @@ final class FieldReader {
     return sizeBytes;
   }
 
+  /** Returns the bytes of the loaded values from {@code start} to before {@code end}. */
+  static long measureRange(List<FieldReader> readers, int start, int end) {
+    long sizeBytes = 0;
+    for (FieldReader reader : readers) {
+      sizeBytes += reader.measureValues(start, end);
+    }
+    return sizeBytes;
+  }
+
+  private long measureValues(int start, int end) {
+    if (leaf != null && !leaf.isString()) {
+      return (long) Long.BYTES * (end - start);
+    }
+    long sizeBytes = 0;
+    for (int index = start; index < end; index++) {
+      if (validity != null && (validity[index >>> 6] >>> index & 1) == 0) {
+        continue;
+      }
+      if (leaf != null) {
+        sizeBytes += leaf.getStringLength(index);
+      } else if (field.type().isStructType()) {
+        sizeBytes += measureRange(children, index, index + 1);
+      } else {
+        int offset = (int) listRanges[2 * index];
+        sizeBytes += measureRange(children, offset, offset + (int) listRanges[2 * index + 1]);
+      }
+    }
+    return sizeBytes;
+  }
+
   private static IntFunction<ByteBuffer> getStructFields(ByteBuffer vector) {
     return index -> NativeFunction.STRUCT_VECTOR_GET_CHILD.callForBuffer(vector, (long) index);
   }

@@ -60,7 +60,7 @@ final class PartitionFieldReader {
     if (values.getCount() == rows.count() && field.transform().preservesOrder()) {
       ColumnStatistics range = new ColumnStatistics(column);
       range.addCounts(rows.count(), values);
-      range.addBounds(values);
+      range.addExactBounds(values);
       if (range.hasSafeBounds()) {
         Object lowest = transform.applyTransform(requireNonNull(range.getMinimum()));
         if (Objects.equals(lowest, transform.applyTransform(requireNonNull(range.getMaximum())))) {

@@ -217,6 +217,14 @@ final class ValueBuffer {
     return Arrays.copyOf(padded, copyString(index, padded, 0));
   }
 
+  /** Returns up to {@code maximumLength} bytes of a string, which must exceed the inline length. */
+  byte[] getTruncatedString(int index, int maximumLength) {
+    int offset = (int) words[2 * index + 1];
+    return getLength(index) <= maximumLength
+        ? getString(index)
+        : Arrays.copyOfRange(external.getBytes(), offset, offset + maximumLength);
+  }
+
   /** Returns the first 8 bytes of a string, padded with zeros, as a big-endian number. */
   long getPrefix(int index) {
     long first = words[2 * index];

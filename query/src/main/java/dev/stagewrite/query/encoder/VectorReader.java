@@ -80,6 +80,15 @@ final class VectorReader {
     return column;
   }
 
+  boolean isString() {
+    return isString;
+  }
+
+  /** Returns the bytes of a string of the bound vector that is not NULL. */
+  int getStringLength(int index) {
+    return data.getInt(16 * index);
+  }
+
   /** Returns null unless the source is an ENUM. The labels are loaded with the first vector. */
   @Nullable ValueBuffer getEnumLabels() {
     return enumLabels;

@@ -57,6 +57,14 @@ class BlockRoundTripTest {
   }
 
   @Test
+  void keepsNestedValuesOfChunkWithAdjacentLargeRows() throws IOException {
+    assertRoundTrip(
+        new BlockScanFunction(engine, 0),
+        "SELECT i, if(i % 3 = 0, NULL, {'l': if(i % 5 = 0, NULL, [repeat(i::VARCHAR, if(i BETWEEN 70 AND 79, 2000000, 1)), NULL]), 'e': []::VARCHAR[], 'm': MAP {i: 'x'}}) AS v FROM range(300) r(i)",
+        7);
+  }
+
+  @Test
   void keepsExtremeValuesOfEveryType() throws IOException {
     engine.execute("CREATE TABLE extremes AS FROM test_all_types()");
     BlockScanFunction function = new BlockScanFunction(engine, 0);

@@ -155,6 +155,22 @@ class ResultWriterTest {
   }
 
   @Test
+  void boundsAndPartitionsOfStringsWithLongCommonPrefix() {
+    FileMetrics.Column column = encodeStatistics("[repeat('€', 1000) || x FOR x IN ['b', 'a']]");
+    assertThat(UTF_8.decode(column.lowerBound()).toString()).isEqualTo("€".repeat(16));
+    assertThat(UTF_8.decode(column.upperBound()).toString()).isEqualTo("€".repeat(15) + "₭");
+    String sql = "SELECT repeat('x', 2000) || i AS v FROM range(2) r(i)";
+    assertThat(fixture.encodeFiles(sql, fixture.startSpec(sql).identity("v").build())).hasSize(2);
+  }
+
+  @Test
+  void keepsNestedValuesOfChunkWithAdjacentLargeRows() {
+    String sql =
+        "SELECT i, if(i % 3 = 0, NULL, {'l': if(i % 5 = 0, NULL, [repeat(i::VARCHAR, if(i BETWEEN 70 AND 79, 2000000, 1)), NULL]), 'e': []::VARCHAR[], 'm': MAP {i: 'x'}}) AS v FROM range(300) r(i)";
+    fixture.assertSameRows(fixture.encodeFiles(sql), sql);
+  }
+
+  @Test
   void finishesFilesAtTheTargetSize() {
     String sql = "SELECT i, md5(i::VARCHAR) AS v FROM range(100000) r(i)";
     List<EncodedFile> files = fixture.encodeFiles(sql, fixture.startSpec(sql).build(), 200_000);

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.exchange.block;
 
 import dev.stagewrite.query.engine.NativeFunction;
+import dev.stagewrite.query.engine.RowSlices;
 import dev.stagewrite.query.sink.ResultStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -163,11 +164,26 @@ public final class BlockWriter implements AutoCloseable {
     }
     decodedBytes += sizeBytes * selectedCount / size;
     int sliceSize = (int) Math.max(1, size / (sizeBytes / SLICE_BYTES + 1));
-    for (int start = 0; start < selectedCount; start += sliceSize) {
-      int count = Math.min(sliceSize, selectedCount - start);
+    for (int start = 0; start < selectedCount; ) {
+      int first = start;
+      int count =
+          RowSlices.limitRowCount(
+              Math.min(sliceSize, selectedCount - first),
+              sizeBytes,
+              length -> measureSelectedRows(first, first + length));
       System.arraycopy(selectedRows, start, selectedRows, 0, count);
       appendSelectedRows(count);
+      start += count;
     }
+  }
+
+  private long measureSelectedRows(int start, int end) {
+    long sizeBytes = 0;
+    for (ColumnBuffer column : columns) {
+      // A key filter leaves gaps, whose rows only make the slice smaller than it could be.
+      sizeBytes += column.measureRange(selectedRows[start], selectedRows[end - 1] + 1);
+    }
+    return sizeBytes;
   }
 
   private void appendSelectedRows(int count) {

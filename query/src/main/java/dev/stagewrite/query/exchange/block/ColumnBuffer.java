@@ -243,6 +243,11 @@ abstract class ColumnBuffer {
   /** Returns the heap memory that the appended rows use. */
   abstract long getSizeBytes();
 
+  /** Estimates the bytes of the bound vector's values from {@code start} to before {@code end}. */
+  long measureRange(int start, int end) {
+    return (long) Long.BYTES * (end - start);
+  }
+
   abstract long bindValues(ByteBuffer vector, int size);
 
   /** Stores a value for each row from {@link #getCount}; that of row -1 is always the same. */

@@ -61,6 +61,18 @@ final class ListBuffer extends ColumnBuffer {
   }
 
   @Override
+  long measureRange(int start, int end) {
+    long sizeBytes = 0;
+    for (int row = start; row < end; row++) {
+      if (getValidityMask(row) != 0) {
+        int offset = (int) vectorWords[2 * row];
+        sizeBytes += elements.measureRange(offset, offset + (int) vectorWords[2 * row + 1]);
+      }
+    }
+    return sizeBytes;
+  }
+
+  @Override
   void appendValues(int[] rows, int rowCount) {
     int start = getCount();
     offsets = ensureCapacity(offsets, start + rowCount + 1);

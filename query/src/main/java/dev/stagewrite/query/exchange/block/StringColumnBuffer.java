@@ -57,6 +57,20 @@ final class StringColumnBuffer extends ColumnBuffer {
   }
 
   @Override
+  long measureRange(int start, int end) {
+    if (enumCodes != null) {
+      return super.measureRange(start, end);
+    }
+    long sizeBytes = 0;
+    for (int row = start; row < end; row++) {
+      if (getValidityMask(row) != 0) {
+        sizeBytes += (int) vectorWords[2 * row + 2];
+      }
+    }
+    return sizeBytes;
+  }
+
+  @Override
   void appendValues(int[] rows, int rowCount) {
     int start = getCount();
     entries = ensureCapacity(entries, start + rowCount);

@@ -32,6 +32,19 @@ final class StructBuffer extends ColumnBuffer {
   }
 
   @Override
+  long measureRange(int start, int end) {
+    long sizeBytes = 0;
+    for (int row = start; row < end; row++) {
+      if (getValidityMask(row) != 0) {
+        for (ColumnBuffer field : fields) {
+          sizeBytes += field.measureRange(row, row + 1);
+        }
+      }
+    }
+    return sizeBytes;
+  }
+
+  @Override
   void appendValues(int[] rows, int rowCount) {
     fields.forEach(field -> field.appendRows(rows, rowCount, hasNulls()));
   }

@@ -1,0 +1,75 @@
+package dev.stagewrite.systemtests.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.cli.demo.Workload;
+import dev.stagewrite.core.storage.LocalObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs jobs with a heap of 256 MB, whose first 30 of 4,096 rows have a string of 8 MB. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class LargeStringTest {
+  private static final String TEXT_SQL =
+      "repeat(md5(event_id::VARCHAR), if(event_id < 30, 250000, 1))";
+  private static final String ROWS_SQL = "SELECT event_id, " + TEXT_SQL + " AS text FROM events";
+  private Installation installation;
+
+  @BeforeAll
+  void unpackArchive(@TempDir Path directory) throws Exception {
+    installation = new Installation(directory);
+    Workload.generateInputs(
+        Environment.of(new LocalObjectStore()), Location.of(directory), 2, 2048);
+  }
+
+  @Test
+  void writesAdjacentLargeStrings() throws Exception {
+    runJob("--table adjacent", ROWS_SQL);
+    assertThat(countRows("adjacent", "text = " + TEXT_SQL)).isEqualTo(4096);
+  }
+
+  @Test
+  void writesLargeStringToEachPartition() throws Exception {
+    JsonNode result =
+        runJob("--table partitioned --partition-by event_id", ROWS_SQL + " WHERE event_id < 30");
+    assertThat(result.get("fileCount").intValue()).isEqualTo(30);
+  }
+
+  @Test
+  void exchangesAdjacentLargeStrings() throws Exception {
+    JsonNode result =
+        runJob(
+            "--table exchanged",
+            "SELECT event_id, md5(first(text) OVER (PARTITION BY hash(event_id))) AS digest FROM ("
+                + ROWS_SQL
+                + ")");
+    assertThat(result.get("batchCount").intValue()).isGreaterThan(2);
+    assertThat(countRows("exchanged", "digest = md5(" + TEXT_SQL + ")")).isEqualTo(4096);
+  }
+
+  private JsonNode runJob(String options, String sql) throws Exception {
+    String words =
+        "env STAGEWRITE_JAVA_OPTIONS=-Xmx256m bin/stagewrite run --output json --slots 1 --batch-size 0 --input events=events "
+            + options;
+    List<String> command = new ArrayList<>(List.of(words.split(" ")));
+    command.addAll(List.of("--sql", sql));
+    return installation.runProgram(command).parseJson();
+  }
+
+  private int countRows(String table, String condition) throws Exception {
+    return installation
+        .runCommand(
+            "query --table " + table, "--sql", "SELECT count(*) AS n FROM t WHERE " + condition)
+        .parseJson()
+        .at("/rows/0/n")
+        .asInt();
+  }
+}
