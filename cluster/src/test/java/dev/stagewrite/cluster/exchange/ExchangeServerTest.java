@@ -1,6 +1,8 @@
 package dev.stagewrite.cluster.exchange;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
@@ -19,7 +21,10 @@ import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.engine.ScratchDirectory;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +39,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +58,18 @@ class ExchangeServerTest {
         protected <T> T intercept(
             Operation operation, Location location, Function<ObjectStore, T> request) {
           throw new IllegalStateException("Unexpected store request for " + location);
+        }
+      };
+
+  private final List<Operation> operations = new ArrayList<>();
+  private final ObjectStore localStore = new LocalObjectStore();
+  private final ObjectStore countingStore =
+      new InterceptingObjectStore() {
+        @Override
+        protected <T> T intercept(
+            Operation operation, Location location, Function<ObjectStore, T> request) {
+          operations.add(operation);
+          return request.apply(localStore);
         }
       };
 
@@ -126,17 +144,6 @@ class ExchangeServerTest {
 
   @Test
   void smallObjectHasACachedCopyAndIsReadFromTheStoreOnce() {
-    List<Operation> operations = new ArrayList<>();
-    ObjectStore localStore = new LocalObjectStore();
-    ObjectStore countingStore =
-        new InterceptingObjectStore() {
-          @Override
-          protected <T> T intercept(
-              Operation operation, Location location, Function<ObjectStore, T> request) {
-            operations.add(operation);
-            return request.apply(localStore);
-          }
-        };
     ExchangeStorage storage =
         ExchangeStorage.fromVariables(settings, Map.of("STAGEWRITE_TOKEN", TOKEN));
     byte[] content = new byte[100_000];
@@ -167,6 +174,61 @@ class ExchangeServerTest {
         countingStore,
         List.of(new RangeRead(location, 0, 1, (position, data) -> {}, content.length)));
     assertThat(operations).hasSize(2);
+  }
+
+  @Test
+  void largeStoredObjectIsCopiedToDiskAfterRepeatedShortReads() throws IOException {
+    ExchangeStorage storage =
+        ExchangeStorage.fromVariables(settings, Map.of("STAGEWRITE_TOKEN", TOKEN));
+    byte[] content = new byte[2 << 20];
+    new Random(1).nextBytes(content);
+    Location location = Location.of(directory).resolve("stage/00/0");
+    localStore.putObject(location, Payload.of(content), WriteCondition.NONE);
+    ExchangeDirectory.Owner owner = new ExchangeDirectory.Owner(TABLE, "job", 0, 1);
+    IntSupplier requestCounter =
+        () -> {
+          operations.clear();
+          ByteBuffer result = ByteBuffer.allocate(content.length);
+          for (int offset = 0; offset < content.length; offset += 8192) {
+            RangeRead read =
+                new RangeRead(
+                    location,
+                    offset,
+                    8192,
+                    (position, data) -> result.put(data),
+                    content.length,
+                    owner);
+            assertThat(storage.readRanges(countingStore, List.of(read))).isEmpty();
+          }
+          assertThat(result.flip()).isEqualTo(ByteBuffer.wrap(content));
+          return operations.size();
+        };
+
+    assertThat(requestCounter.getAsInt()).isEqualTo(17);
+    assertThat(requestCounter.getAsInt()).isZero();
+    storage.evictObject(location);
+    assertThat(requestCounter.getAsInt()).isEqualTo(17);
+    ScratchDirectory.deleteRecursively(
+        requireNonNull(
+            new ExchangeDirectory(Path.of(settings.directory())).listStages().get(owner)));
+    assertThat(requestCounter.getAsInt()).as("without the copy").isEqualTo(256);
+  }
+
+  /** Expected to fail: workers share no copy of a stored object. */
+  @Test
+  void knownIssueEachWorkerReadsItsOwnRanges() {
+    int sizeBytes = 2 << 20;
+    Location location = Location.of(directory).resolve("stage/00/0");
+    localStore.putObject(location, Payload.of(new byte[sizeBytes]), WriteCondition.NONE);
+    ExchangeDirectory.Owner owner = new ExchangeDirectory.Owner(TABLE, "job", 0, 1);
+    for (int index = 0; index < 32; index++) {
+      RangeRead read = new RangeRead(location, index, 1, (position, data) -> {}, sizeBytes, owner);
+      ExchangeStorage.fromVariables(settings, Map.of("STAGEWRITE_TOKEN", TOKEN))
+          .readRanges(countingStore, List.of(read));
+    }
+
+    assertThatThrownBy(() -> assertThat(operations).hasSizeLessThanOrEqualTo(17))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -32,6 +32,12 @@ public record ExchangeDirectory(Path root) {
   /** The generation of a stage to which the files of one directory belong. */
   public record Owner(Location table, String jobId, int stageIndex, long generation) {}
 
+  /** Fills a new file. */
+  @FunctionalInterface
+  interface ContentWriter {
+    void writeContent(FileChannel channel) throws IOException;
+  }
+
   /** Returns the path of an object below the root, which is also the path of its URL. */
   static String formatFilePath(Location location) {
     return "/" + computeHash(getStagePrefix(location).uri()) + "/" + computeHash(location.uri());
@@ -58,11 +64,17 @@ public record ExchangeDirectory(Path root) {
 
   /** Writes an object, or throws if the disk is nearly full or writes are suspended. */
   void writeFile(Owner owner, Location location, Payload payload) throws IOException {
-    File disk = root.toFile();
     if (Files.exists(getSuspensionFile())) {
       throw new IOException("other workers cannot reach this one");
     }
-    if (disk.getUsableSpace() - payload.getSizeBytes()
+    writeFile(owner, location, payload.getSizeBytes(), payload::writeTo);
+  }
+
+  /** Writes a file of {@code sizeBytes}, or throws if the disk is nearly full. */
+  void writeFile(Owner owner, Location location, long sizeBytes, ContentWriter writer)
+      throws IOException {
+    File disk = root.toFile();
+    if (disk.getUsableSpace() - sizeBytes
         < Math.min(MAXIMUM_RESERVED_BYTES, disk.getTotalSpace() / 10)) {
       throw new IOException("the disk of " + root + " is nearly full");
     }
@@ -76,9 +88,9 @@ public record ExchangeDirectory(Path root) {
       }
       try (FileChannel channel =
           FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        payload.writeTo(channel);
+        writer.writeContent(channel);
       }
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(file);
       throw e;
     }

@@ -80,17 +80,18 @@ public final class ExchangeStorage {
     String token = requireNonNull(variables.get("STAGEWRITE_TOKEN"), "STAGEWRITE_TOKEN is not set");
     String authorities = variables.getOrDefault("STAGEWRITE_TLS_CA", "");
     Path trustedCertificates = authorities.isEmpty() ? null : Path.of(authorities);
+    ExchangeDirectory directory = new ExchangeDirectory(Path.of(settings.directory()));
     return new ExchangeStorage(
         new Worker(
             settings,
-            new ExchangeDirectory(Path.of(settings.directory())),
+            directory,
             new WorkerClient(token, settings.address().usesTls(), trustedCertificates),
             Caffeine.newBuilder()
                 .maximumSize(REPLACEMENT_LIMIT)
                 .expireAfterAccess(Duration.ofHours(6))
                 .executor(Runnable::run)
                 .build(),
-            new SmallObjectCache()));
+            new SmallObjectCache(new DiskObjectCache(directory))));
   }
 
   /** Returns whether the failure of one node can lose the object. */

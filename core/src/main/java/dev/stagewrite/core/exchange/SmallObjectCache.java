@@ -6,12 +6,14 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 
 /**
  * Reads a small exchange object from the store once for all consumers of a process, in place of one
- * short range for each. Thread-safe.
+ * short range for each. Objects that do not fit go to a {@link DiskObjectCache}. Thread-safe.
  */
 final class SmallObjectCache {
   private static final long MAXIMUM_RANGE_BYTES = 32 << 10;
@@ -29,33 +31,43 @@ final class SmallObjectCache {
           .executor(Runnable::run)
           .build();
 
+  private final DiskObjectCache diskCache;
+
+  SmallObjectCache(DiskObjectCache diskCache) {
+    this.diskCache = diskCache;
+  }
+
   /** Delivers a range as {@link ObjectStore#readRange} does. */
   void readRange(ObjectStore store, RangeRead read) {
-    if (!shouldCache(read)) {
+    Optional<InputStream> cached = openCachedRange(store, read);
+    if (cached.isEmpty()) {
       store.readRange(read.location(), null, read.offset(), read.length(), read.sink());
       return;
     }
-    byte[] content =
-        contents.get(
-            read.location(),
-            location -> store.readBytes(location, null, 0, (int) read.objectSizeBytes()));
     try {
-      read.sink()
-          .copyStream(
-              new ByteArrayInputStream(content, (int) read.offset(), (int) read.length()),
-              read.location(),
-              read.offset(),
-              read.length());
+      read.sink().copyStream(cached.get(), read.location(), read.offset(), read.length());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  private Optional<InputStream> openCachedRange(ObjectStore store, RangeRead read) {
+    if (read.length() > MAXIMUM_RANGE_BYTES || read.objectSizeBytes() <= read.length()) {
+      return Optional.empty();
+    }
+    if (!shouldCache(read)) {
+      return diskCache.findRange(store, read).map(ByteArrayInputStream::new);
+    }
+    byte[] content =
+        contents.get(
+            read.location(),
+            location -> store.readBytes(location, null, 0, (int) read.objectSizeBytes()));
+    return Optional.of(new ByteArrayInputStream(content, (int) read.offset(), (int) read.length()));
+  }
+
   /** A full cache admits nothing, since every consumer would evict what the next one reads. */
   private boolean shouldCache(RangeRead read) {
-    if (read.length() > MAXIMUM_RANGE_BYTES
-        || read.objectSizeBytes() > MAXIMUM_OBJECT_BYTES
-        || read.objectSizeBytes() <= read.length()) {
+    if (read.objectSizeBytes() > MAXIMUM_OBJECT_BYTES) {
       return false;
     }
     if (contents.getIfPresent(read.location()) != null) {
@@ -68,5 +80,6 @@ final class SmallObjectCache {
 
   void evictObject(Location location) {
     contents.invalidate(location);
+    diskCache.evictObject(location);
   }
 }

@@ -96,9 +96,7 @@ public final class Attempt {
       Payload payload, FileMetrics metrics, boolean isReproducible) {
     int fileIndex = startFile();
     Table table = job.getTable();
-    ExchangeDirectory.Owner owner =
-        new ExchangeDirectory.Owner(
-            table.getLocation(), job.getId(), layout.stageIndex(), layout.generation());
+    ExchangeDirectory.Owner owner = job.getExchangeOwner(layout.stageIndex());
     Location location =
         table
             .getEnvironment()

@@ -7,6 +7,7 @@ import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.Table;
@@ -141,6 +142,12 @@ public final class Job {
         stageIndex,
         getGeneration(stageIndex),
         plan.stages().get(stageIndex).isPublished());
+  }
+
+  /** Returns the owner of a stage's files on the workers' disks. */
+  public ExchangeDirectory.Owner getExchangeOwner(int stageIndex) {
+    return new ExchangeDirectory.Owner(
+        table.getLocation(), id, stageIndex, getGeneration(stageIndex));
   }
 
   public JobPlan getPlan() {

@@ -104,7 +104,12 @@ public final class ExchangeFetcher implements AutoCloseable {
         if (copies.isEmpty()) {
           break;
         }
-        failures.putAll(fetch.readCopies(job.getTable(), copies, checkCancellation));
+        failures.putAll(
+            fetch.readCopies(
+                job.getTable(),
+                job.getExchangeOwner(key.source().producerStage()),
+                copies,
+                checkCancellation));
         locator.addLosses(failures.keySet());
       }
     } catch (IOException | RuntimeException e) {

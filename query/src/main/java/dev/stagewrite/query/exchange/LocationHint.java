@@ -122,8 +122,13 @@ public record LocationHint(Location location, ExchangeOutput output) {
     List<Segment> segments = lost.segments();
     IndexRange indexes =
         new IndexRange(segments.get(0).index(), segments.get(segments.size() - 1).index() + 1);
+    List<Segment> allSegments = output.decodeSegments();
     return new ObjectRange(
-        lost.batchIndex(), location, indexes.selectSegments(output.decodeSegments()));
+        lost.batchIndex(),
+        location,
+        indexes.selectSegments(allSegments),
+        null,
+        allSegments.stream().mapToLong(Segment::length).sum());
   }
 
   private static Location getKey(Job job, int batchIndex) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.exchange;
 
+import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.RangeRead;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RangeSink;
@@ -46,7 +47,7 @@ record ObjectRange(
     private int segmentIndex;
     private int validCount;
 
-    RangeRead createRead(RangeSink sink) {
+    RangeRead createRead(ExchangeDirectory.@Nullable Owner owner, RangeSink sink) {
       long start = segments.get(0).offset();
       return new RangeRead(
           location,
@@ -59,7 +60,8 @@ record ObjectRange(
             addBytes(data.duplicate());
             sink.write(position + repeatedBytes - start, data);
           },
-          objectSizeBytes);
+          objectSizeBytes,
+          owner);
     }
 
     /**

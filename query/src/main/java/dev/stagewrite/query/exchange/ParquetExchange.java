@@ -161,7 +161,8 @@ public final class ParquetExchange {
       Optional<String> failure =
           verifier.findFailure(
               ExchangeStorage.STORE_ONLY.readRanges(
-                  job.getTable().getStore(), List.of(verifier.createRead(RangeSink.of(channel)))));
+                  job.getTable().getStore(),
+                  List.of(verifier.createRead(null, RangeSink.of(channel)))));
       if (failure.isPresent()) {
         throw new StagewriteException(ErrorCode.CORRUPT_DATA, failure.get(), null);
       }

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.exchange;
 
+import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.exchange.RangeRead;
 import dev.stagewrite.core.storage.Location;
@@ -65,7 +66,10 @@ final class PartialFetch implements AutoCloseable {
    * failure of each copy that is lost or damaged.
    */
   Map<Location, String> readCopies(
-      Table table, Map<Integer, ObjectRange> copiesByBatch, Runnable checkCancellation)
+      Table table,
+      ExchangeDirectory.Owner owner,
+      Map<Integer, ObjectRange> copiesByBatch,
+      Runnable checkCancellation)
       throws IOException {
     Map<Integer, ObjectRange.Verifier> verifiers = new HashMap<>();
     Map<Location, String> lossCauses = new ConcurrentHashMap<>();
@@ -89,7 +93,8 @@ final class PartialFetch implements AutoCloseable {
         } else {
           ObjectRange.Verifier verifier = copy.new Verifier();
           verifiers.put(index, verifier);
-          reads.add(verifier.createRead((position, data) -> sink.write(offset + position, data)));
+          reads.add(
+              verifier.createRead(owner, (position, data) -> sink.write(offset + position, data)));
         }
       }
       Environment environment = table.getEnvironment();
