@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
@@ -12,7 +13,6 @@ import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
@@ -384,7 +384,11 @@ final class JobManager implements JobService {
     Table table = Table.at(context.environment(), key.table());
     String reason = "a client requested it";
     if (job != null && job.getState() == LifecycleState.OPENING) {
-      new JobOpener(table).abortUnopenedJob(key.jobId(), job.getEntry().optionsHash(), reason);
+      Optional<Failure> refusal = context.abortUnopenedJob(job.getEntry(), reason);
+      if (refusal.isPresent()) {
+        job.endWithFailure(refusal.get());
+        return job.getProgress();
+      }
     }
     JobState state = new JobStateMachine(table, key.jobId()).abortJob(reason);
     // A submission that is being opened finds a commit itself, after comparing the options.

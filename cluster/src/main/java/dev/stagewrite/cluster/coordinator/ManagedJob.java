@@ -12,7 +12,6 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Table;
@@ -125,10 +124,8 @@ final class ManagedJob implements StageTracker.Owner {
 
   /** Ends a job that passes its timeout, or is aborted in the store, while it is planned. */
   private void checkOpening() {
-    Table table = Table.at(context.environment(), key.table());
     Optional<String> reason = entry.findExceededLimit(context.environment().clock().millis(), 0);
-    reason.ifPresent(
-        text -> new JobOpener(table).abortUnopenedJob(key.jobId(), entry.optionsHash(), text));
+    reason.flatMap(text -> context.abortUnopenedJob(entry, text)).ifPresent(this::endWithFailure);
     // The planner reports a commit, and refuses a submission whose options differ from the job's.
     endIfAborted(reason, stored -> state == LifecycleState.OPENING && entry.hasOptionsOf(stored));
   }
@@ -439,7 +436,7 @@ final class ManagedJob implements StageTracker.Owner {
             });
   }
 
-  private void endWithFailure(Failure failure) {
+  void endWithFailure(Failure failure) {
     endJob(getProgress().withPhase(JobProgress.Phase.FAILED, failure));
   }
 

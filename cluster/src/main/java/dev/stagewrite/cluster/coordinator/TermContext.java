@@ -1,11 +1,17 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.Scheduler;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
@@ -30,5 +36,22 @@ record TermContext(
     JobService jobs) {
   void runAsync(Runnable task) {
     tasks.scheduleOnce(Duration.ZERO, task);
+  }
+
+  /**
+   * Stores an ABORTED state unless the job has a state. Returns the refusal of the table's location
+   * if no state may be stored there.
+   */
+  Optional<Failure> abortUnopenedJob(JobEntry entry, String reason) {
+    try {
+      new JobOpener(Table.at(environment, entry.key().table()))
+          .abortUnopenedJob(entry.key().jobId(), entry.optionsHash(), reason);
+      return Optional.empty();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return Optional.of(Failure.of(e));
+    }
   }
 }

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** SQL that crashes or hangs its process fails alone. */
 class ChildProcessesTest {
@@ -224,6 +226,30 @@ class ChildProcessesTest {
         .flatMap(Stream::of)
         .filter(frame -> frame.getMethodName().equals("callHandler"))
         .count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void timeoutOrAbortStopsPlanningAtRefusedLocation(boolean hasTimeout) {
+    cluster.usePlanningProcess(new CallableProcess.Limits(1_000_000_000, Duration.ofHours(1)));
+    cluster.startCoordinator();
+    cluster.startWorker(1);
+    client = cluster.createClient();
+    assertRunsJob("sales/orders");
+    JobSubmission submission =
+        JobSubmission.of(createRequest("sales", ENDLESS_CALL, "0"))
+            .withLimits(new JobLimits(hasTimeout ? 1000L : null, null));
+
+    CompletableFuture<JobProgress> outcome = cluster.startJob(submission);
+    if (!hasTimeout) {
+      waitUntil(() -> countPlanningCalls() == 1);
+      assertThat(client.abortJob(submission.toKey()).phase()).isEqualTo(JobProgress.Phase.FAILED);
+    }
+
+    waitUntil(outcome::isDone);
+    assertThatThrownBy(outcome::join).hasMessageContaining("that location is a namespace");
+    waitUntil(() -> countPlanningCalls() == 0);
+    assertThat(new JobStateMachine(cluster.getTable("sales"), "job").findState()).isEmpty();
   }
 
   @Test
