@@ -88,3 +88,33 @@ def test_rebuild_never_exposes_partial_library(tmp_path):
     assert process.returncode == 9
     assert not list(tmp_path.rglob("old.jar"))
     assert not library.exists()
+
+
+def test_rebuilds_source_that_changed_during_build(tmp_path):
+    for module in ("core", "query", "cluster", "store", "cli"):
+        (tmp_path / module / "src/main").mkdir(parents=True)
+        (tmp_path / module / "pom.xml").touch()
+    (tmp_path / "pom.xml").touch()
+    (tmp_path / "bin").mkdir()
+    shutil.copy(LAUNCHER, tmp_path / "bin")
+    scripts = {
+        "bin/java": "",
+        # The first build modifies a source. The delays exceed the resolution of file times.
+        "mvnw": """
+            sleep 0.05; [ -f builds ] || touch pom.xml; sleep 0.05
+            echo >>builds
+            mkdir -p cli/target/lib
+            touch cli/target/lib/library.jar cli/target/stagewrite-cli-1.jar""",
+    }
+    for name, text in scripts.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+
+    for _ in range(3):
+        subprocess.check_call(
+            [tmp_path / "bin/stagewrite", "--version"],
+            env=VARIABLES
+            | {"JAVA_HOME": str(tmp_path), "STAGEWRITE_CACHE": str(tmp_path / "cache")},
+        )
+
+    assert len((tmp_path / "builds").read_text().splitlines()) == 2
