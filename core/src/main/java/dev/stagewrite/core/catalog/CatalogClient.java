@@ -59,7 +59,8 @@ public final class CatalogClient {
           "header.X-Iceberg-Access-Delegation",
           "vended-credentials");
 
-  private record Connection(RESTClient client, ResourcePaths paths) {}
+  private record Connection(
+      RESTClient client, ResourcePaths paths, AuthManager authentication, AuthSession session) {}
 
   private final CredentialRoutes credentialRoutes;
   private final Set<Location> tablesWithCredentials = ConcurrentHashMap.newKeySet();
@@ -70,6 +71,9 @@ public final class CatalogClient {
   private final String name;
   private final Map<String, String> properties;
   private @Nullable Connection connection;
+
+  /** Shared by successive connections, so that replacing one ends no request. */
+  private @Nullable RESTClient httpClient;
 
   CatalogClient(String name, Map<String, String> properties, CredentialRoutes credentialRoutes) {
     this.credentialRoutes = credentialRoutes;
@@ -133,7 +137,7 @@ public final class CatalogClient {
                         Map.of("snapshots", "all"),
                         TableResponse.class,
                         Map.of(),
-                        ErrorHandlers.tableErrorHandler())
+                        new TableErrorHandler(ErrorHandlers.tableErrorHandler()))
                     .parseTable());
           } catch (NoSuchTableException | NoSuchNamespaceException e) {
             return Optional.empty();
@@ -163,7 +167,7 @@ public final class CatalogClient {
                     request,
                     LoadTableResponse.class,
                     Map.of(),
-                    ErrorHandlers.createTableErrorHandler());
+                    new TableErrorHandler(ErrorHandlers.createTableErrorHandler()));
             return true;
           } catch (AlreadyExistsException e) {
             return false;
@@ -215,12 +219,12 @@ public final class CatalogClient {
                     request,
                     LoadTableResponse.class,
                     token == null ? Map.of() : Map.of("Authorization", "Bearer " + token),
-                    ErrorHandlers.tableCommitHandler()));
+                    new TableErrorHandler(ErrorHandlers.tableCommitHandler())));
   }
 
   private <T> T sendRequest(Location table, Function<Connection, T> request) {
     try {
-      return request.apply(openConnection());
+      return sendAuthenticatedRequest(request);
     } catch (RuntimeException e) {
       throw new StagewriteException(
           classifyFailure(e),
@@ -232,6 +236,31 @@ public final class CatalogClient {
               + e.getMessage()
               + (e.getCause() instanceof IOException cause ? ": " + cause.getMessage() : ""),
           e);
+    }
+  }
+
+  /**
+   * Repeats a refused request once with a new OAuth2 token. Iceberg refreshes a token only by an
+   * exchange, which many servers lack, and only until a refresh has failed.
+   */
+  private <T> T sendAuthenticatedRequest(Function<Connection, T> request) {
+    Connection current = openConnection();
+    try {
+      return request.apply(current);
+    } catch (NotAuthorizedException | ForbiddenException e) {
+      if (findProperty("credential").isEmpty()) {
+        throw e;
+      }
+      closeConnection(current);
+      return request.apply(openConnection());
+    }
+  }
+
+  private synchronized void closeConnection(Connection refused) {
+    if (refused.equals(connection)) {
+      connection = null;
+      refused.session().close();
+      refused.authentication().close();
     }
   }
 
@@ -272,11 +301,15 @@ public final class CatalogClient {
                     Map.of(),
                     new ConfigErrorHandler())
                 .merge(properties);
-        RESTClient client = createHttpClient(merged);
+        RESTClient client = httpClient == null ? createHttpClient(merged) : httpClient;
+        httpClient = client;
+        AuthSession catalogSession = authentication.catalogSession(client, merged);
         connection =
             new Connection(
-                client.withAuthSession(authentication.catalogSession(client, merged)),
-                ResourcePaths.forCatalogProperties(merged));
+                client.withAuthSession(catalogSession),
+                ResourcePaths.forCatalogProperties(merged),
+                authentication,
+                catalogSession);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       } finally {
