@@ -220,7 +220,12 @@ public final class VersionManager {
       TableHead head = found.orElseThrow(table::describeAbsence);
       Change<T> change = planChange.apply(head);
       Consumer<MetadataEditor> edit = change.edit();
-      if (isDryRun || edit == null) {
+      if (isDryRun) {
+        return change.report();
+      }
+      if (edit == null) {
+        // An interrupted call may have made this change, without the record that repair needs.
+        table.ensurePointerRecord(head);
         return change.report();
       }
       MetadataEditor editor = new MetadataEditor(table, head);

@@ -252,4 +252,25 @@ class TableRepairerTest {
         ErrorCode.INVALID_INPUT,
         "'#' or '?'");
   }
+
+  @Test
+  void keepsRollbackThatWasRepeatedAfterItsPointerUpdate() {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", APPEND, "b");
+    new VersionManager(table).rollBack(1, false);
+    // As if the command had been killed before its last request.
+    assertThat(
+            fixture
+                .store
+                .getObjects()
+                .keySet()
+                .removeIf(location -> location.uri().endsWith("/_pointers/3")))
+        .isTrue();
+    new VersionManager(table).rollBack(1, false);
+    fixture.store.getObjects().remove(pointer);
+
+    repairer.restorePointer(false);
+
+    assertThat(table.loadHead().getCurrentVersion()).isEqualTo(1);
+  }
 }
