@@ -1,5 +1,6 @@
 package dev.stagewrite.core.catalog;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.CredentialRoutes;
@@ -7,7 +8,9 @@ import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +67,14 @@ public final class CatalogClient {
 
   private final CredentialRoutes credentialRoutes;
   private final Set<Location> tablesWithCredentials = ConcurrentHashMap.newKeySet();
+
+  /** The directories without credentials for which a table was loaded lately. */
+  private final Set<Location> requestedDirectories =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder()
+              .expireAfterWrite(Duration.ofMinutes(1))
+              .<Location, Boolean>build()
+              .asMap());
 
   /** The tokens that the catalog has issued for the commits to single tables. */
   private final Map<Location, String> tableTokens = new ConcurrentHashMap<>();
@@ -122,6 +133,23 @@ public final class CatalogClient {
   /** Returns whether the catalog has vended credentials for {@code table} to this process. */
   public boolean hasCredentials(Location table) {
     return tablesWithCredentials.contains(table);
+  }
+
+  /**
+   * Loads {@code table} unless this process has credentials for {@code files}. Those of an earlier
+   * table of that name may be for another location.
+   */
+  public void loadCredentials(Location table, List<Location> files) {
+    List<Location> directories =
+        files.stream()
+            .filter(file -> !credentialRoutes.hasRoute(file))
+            .flatMap(file -> file.listAncestors().stream().limit(1))
+            .filter(directory -> !requestedDirectories.contains(directory))
+            .toList();
+    if (!hasCredentials(table) || !directories.isEmpty()) {
+      findTable(table);
+      requestedDirectories.addAll(directories);
+    }
   }
 
   private Optional<LoadTableResponse> requestTable(Location table) {

@@ -85,8 +85,11 @@ public final class InputFetcher {
       Set<String> columnNames,
       Function<InputFile, Optional<ParquetFooter>> footerReader) {
     Location table = input.credentialSource();
-    if (table != null && !environment.catalogs().getClient(table).hasCredentials(table)) {
-      environment.catalogs().getClient(table).findTable(table);
+    if (table != null) {
+      environment
+          .catalogs()
+          .getClient(table)
+          .loadCredentials(table, input.files().stream().map(InputFile::location).toList());
     }
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
     FileSelector selector = new FileSelector(input, fetched.getConversions());

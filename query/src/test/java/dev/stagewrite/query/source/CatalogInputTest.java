@@ -93,6 +93,13 @@ class CatalogInputTest extends IcebergTestBase {
       // The credentials were issued as expired, so they are refreshed after the minimum delay.
       Thread.sleep(1100);
       assertThat(readIds(worker, input)).containsExactly("7");
+
+      table.updateLocation().setLocation("s3://lake/recreated").commit();
+      String movedJson =
+          new String(Json.encodeValue(input), UTF_8)
+              .replace("s3://lake/events", "s3://lake/recreated");
+      assertThat(readIds(worker, Json.decodeValue(movedJson.getBytes(UTF_8), PinnedInput.class)))
+          .containsExactly("7");
     } finally {
       store.stop(0);
     }
