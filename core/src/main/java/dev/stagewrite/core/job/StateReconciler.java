@@ -12,6 +12,7 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.AvroHeader;
 import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.DiscardedVersions;
+import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.PointerRecord;
@@ -345,11 +346,13 @@ public final class StateReconciler {
         head.findSnapshotsWithExpiredParent().stream()
             .filter(snapshot -> snapshot.sequenceNumber() > baseVersion + 1)
             .toList();
-    if (oldestSnapshots.isEmpty() || !mayHaveDataFiles()) {
+    if (oldestSnapshots.isEmpty()
+        || !(mayHaveFiles(table.getLayout().getDataPrefix().resolve(jobId))
+            || mayHaveFiles(table.getLayout().getManifestPrefix(jobId)))) {
       return;
     }
     for (Snapshot snapshot : oldestSnapshots) {
-      if (referencesDataFile(snapshot, baseVersion)
+      if (referencesFile(snapshot, baseVersion)
           && stateMachine.findState().filter(found -> found.state().hasEnded()).isEmpty()) {
         throw StagewriteException.of(
             ErrorCode.CORRUPT_DATA,
@@ -400,30 +403,32 @@ public final class StateReconciler {
   }
 
   /** The listing only saves reading the manifests, so a job does not depend on it. */
-  private boolean mayHaveDataFiles() {
+  private boolean mayHaveFiles(Location prefix) {
     try {
-      ListPage page =
-          table
-              .getStore()
-              .listPage(
-                  table.getLayout().getDataPrefix().resolve(jobId),
-                  ObjectStore.Depth.DESCENDANTS,
-                  null);
+      ListPage page = table.getStore().listPage(prefix, ObjectStore.Depth.DESCENDANTS, null);
       return !page.objects().isEmpty() || page.nextToken() != null;
     } catch (StagewriteException e) {
       return true;
     }
   }
 
-  private boolean referencesDataFile(Snapshot snapshot, long baseVersion) {
+  private boolean referencesFile(Snapshot snapshot, long baseVersion) {
+    List<ManifestDescriptor> manifests = SnapshotFiles.readManifestList(table.getStore(), snapshot);
+    // The root can differ if a writer used a symbolic link.
+    String manifestDirectory = table.getLayout().getMetadataPrefix().getName() + "/" + jobId + "/";
+    if (manifests.stream()
+        .anyMatch(
+            manifest ->
+                TableLayout.getRelativePath(manifest.location().uri())
+                    .startsWith(manifestDirectory))) {
+      return true;
+    }
     AtomicBoolean isReferenced = new AtomicBoolean();
     table
         .getEnvironment()
         .parallelism()
         .forEach(
-            SnapshotFiles.readManifestList(table.getStore(), snapshot).stream()
-                .filter(manifest -> manifest.sequenceNumber() > baseVersion)
-                .toList(),
+            manifests.stream().filter(manifest -> manifest.sequenceNumber() > baseVersion).toList(),
             manifest ->
                 SnapshotFiles.forEachLiveLocation(
                     manifest,

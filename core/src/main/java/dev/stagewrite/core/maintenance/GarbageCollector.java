@@ -167,10 +167,7 @@ public final class GarbageCollector {
     }
   }
 
-  /**
-   * Deletes the garbage of one job if it has ended, as {@link #collectTable} does. While the job's
-   * version is retained it reads no other job's manifests.
-   */
+  /** Deletes the garbage of one job if it has ended, as {@link #collectTable} does. */
   public GarbageReport collectJob(String jobId, boolean isDryRun) {
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     JobState state = (isDryRun ? stateMachine.readState() : stateMachine.resolveState()).state();
@@ -274,21 +271,22 @@ public final class GarbageCollector {
   }
 
   /**
-   * A snapshot references a file of another job only if its parent does, unless another engine
-   * wrote it.
+   * Outside a catalog, a snapshot references a file of another job only if its parent does. So each
+   * referenced file of the job was added by one of its retained snapshots, of which an id that was
+   * published twice has two, or is in a snapshot whose parent has expired.
    */
   private ReferencedFiles readJobReferences(String jobId, TableHead head) {
-    Snapshot ownSnapshot = head.findSnapshotOfJob(jobId).orElse(null);
-    return ownSnapshot != null
-        ? new ReferencedFiles(table)
-            .readSnapshots(
-                List.of(ownSnapshot), manifest -> manifest.snapshotId() == ownSnapshot.snapshotId())
-        : new ReferencedFiles(table)
-            .readSnapshots(
-                head.isInCatalog()
-                    ? head.metadata().snapshots()
-                    : head.findSnapshotsWithExpiredParent(),
-                manifest -> true);
+    ReferencedFiles files = new ReferencedFiles(table);
+    if (head.isInCatalog()) {
+      return files.readSnapshots(head.metadata().snapshots(), manifest -> true);
+    }
+    for (Snapshot snapshot : head.metadata().snapshots()) {
+      if (jobId.equals(snapshot.summary().get(TableHead.JOB_ID_PROPERTY))) {
+        files.readSnapshots(
+            List.of(snapshot), manifest -> manifest.snapshotId() == snapshot.snapshotId());
+      }
+    }
+    return files.readSnapshots(head.findSnapshotsWithExpiredParent(), manifest -> true);
   }
 
   private void collectUnlessClean(

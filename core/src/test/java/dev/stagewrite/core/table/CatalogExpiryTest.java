@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
@@ -117,6 +120,19 @@ class CatalogExpiryTest {
     fixture.commitJob("fifth", APPEND, "e");
 
     assertThat(fixture.readRows()).containsExactly("a", "b", "c", "d", "e");
+  }
+
+  @Test
+  void cleanupOfJobKeepsFileThatOnlyAnotherEngineReferences() {
+    Job job = fixture.stageJob("job", APPEND, "b");
+    StagedFile loser = TestTable.writeRow(job.startAttempt(0), "c");
+    new Committer(job).commitJob();
+    engine.changeTable(
+        table -> table.newFastAppend().appendFile(loser.toDataFile(table.spec())).commit());
+
+    new GarbageCollector(fixture.table).collectJob("job", false);
+
+    assertThat(fixture.readRows()).containsExactly("a", "b", "c");
   }
 
   private void loseFirstJob() {
