@@ -109,7 +109,7 @@ public final class AggregateOrderGuard {
     return CALL_PATTERN.matcher(sql).find() || DISTINCT_ON_PATTERN.matcher(sql).find();
   }
 
-  private static boolean isGrouped(JsonNode select) {
+  static boolean isGrouped(JsonNode select) {
     return !select.path("group_expressions").isEmpty()
         || select.path("aggregate_handling").asText().equals("FORCE_AGGREGATES");
   }
@@ -151,7 +151,7 @@ public final class AggregateOrderGuard {
         .toList();
   }
 
-  private static boolean followsRowOrder(JsonNode node) {
+  static boolean followsRowOrder(JsonNode node) {
     return hasType(node, "FUNCTION")
         && node.at("/order_bys/orders").isEmpty()
         && !node.path("distinct").asBoolean()

@@ -2,6 +2,7 @@ package dev.stagewrite.query.guard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.FunctionRules;
@@ -116,6 +117,23 @@ final class TreeEditor {
   static void replaceNode(ObjectNode target, ObjectNode replacement) {
     replacement.remove("alias");
     target.retain("alias").setAll(replacement);
+  }
+
+  /** Turns {@code query} into {@code SELECT * FROM (query)}. */
+  void wrapQuery(ObjectNode query) {
+    ObjectNode select = createQuery("FROM (SELECT 1)");
+    select.withObject("/from_table/subquery").set("node", query.objectNode().setAll(query));
+    replaceNode(query, select);
+  }
+
+  /** Returns a missing node if {@code query} has no modifier of {@code type}. */
+  static JsonNode findModifier(JsonNode query, String type) {
+    return query
+        .path("modifiers")
+        .valueStream()
+        .filter(modifier -> hasType(modifier, type))
+        .findFirst()
+        .orElse(MissingNode.getInstance());
   }
 
   /** Returns all objects of a tree, each after its descendants. */

@@ -1,0 +1,70 @@
+package dev.stagewrite.query.planner;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares each correlated subquery with an expression of the outer row that reads no order. */
+class CorrelatedOrderTest extends GuardedQueryTestBase {
+  /** The rows of a key have the ids k, k + 1000 and k + 2000, and the prices 20, 10 and 30. */
+  @BeforeEach
+  void addInput() {
+    for (int index = 0; index < 3; index++) {
+      fixture.addFile(
+          "t",
+          index + ".parquet",
+          """
+          SELECT range AS id, id %% 1000 AS k, [20, 10, 30][id // 1000 + 1] AS price,
+          ['M' || id, 'Z', 'B'] AS stops FROM range(3000) WHERE id // 1000 = %d
+          """
+              .formatted(index));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          (SELECT string_agg(s, '>') FROM unnest(stops) u(s)) => 'M' || id || '>Z>B'
+          (SELECT list(s) FROM unnest(stops) s) || (SELECT list(unnest) FROM unnest(stops) s) => stops || stops
+          (SELECT first(s) || last(s) || count(*) FROM unnest(stops) WITH ORDINALITY u(s, n)) => stops[1] || 'B3'
+          ARRAY(SELECT upper(unnest(stops))) => stops
+          ARRAY(SELECT concat(unnest([2, 1]), unnest(stops))) => ['2M' || id, '1Z', 'B']
+          ARRAY(SELECT unnest([stops, NULL, ['A']], recursive := true)) => stops || ['A']
+          ARRAY(SELECT a FROM (SELECT unnest([{a: id + 1}, {a: id}], recursive := true), unnest({b: 1}))) => [id + 1, id]
+          ARRAY(SELECT regexp_split_to_table('b,a,' || id, ',')) => ['b', 'a', id::VARCHAR]
+          ARRAY(SELECT value ->> '$' FROM json_each(to_json(stops))) => stops
+          ARRAY(FROM generate_series(id + 2, id, -1)) => [id + 2, id + 1, id]
+          (SELECT list(v) FROM (VALUES (id + 1), (id), (id + 2)) x(v)) => [id + 1, id, id + 2]
+          (SELECT v FROM (VALUES (2000, 'c'), (1000, 'b'), (0, 'a')) x(n, v) WHERE id >= n LIMIT 1) => 'abc'[id // 1000 + 1]
+          (FROM unnest(stops) LIMIT 1) || (SELECT unnest(stops) LIMIT 1 OFFSET 2) => stops[1] || 'B'
+          (SELECT list(s) FROM (FROM unnest(stops) u(s) LIMIT 2)) => stops[:2]
+          (SELECT DISTINCT ON (s > '') s FROM unnest(stops) u(s)) => stops[1]
+          (SELECT list(s ORDER BY n) FROM (SELECT *, row_number() OVER () AS n FROM unnest(stops) u(s))) => stops
+          (SELECT lag(s) OVER () || last_value(s) OVER () || rank() OVER () FROM unnest(stops) u(s) QUALIFY s = 'Z') => stops[1] || 'B1'
+          (SELECT json_group_array(s) || json_group_object(s[1], NULL) FROM unnest(stops) u(s)) => to_json(stops) || '{"M":null,"Z":null,"B":null}'
+          (WITH e AS (SELECT unnest(stops) AS s) SELECT list(s) FROM e) => stops
+          (SELECT list(price) FROM (SELECT price FROM t WHERE k = o.k AND id <= o.id + 2000 ORDER BY id DESC LIMIT 3)) => [30, 10, 20]
+          (SELECT first(id) FROM (SELECT -id AS id FROM t WHERE k = o.k AND t.id <= o.id + 2000 ORDER BY id LIMIT 2)) => -k - 2000
+          (SELECT list(price) FROM (FROM t WHERE k = o.k AND id <= o.id + 2000 ORDER BY 1 DESC LIMIT 2)) => [30, 10]
+          (SELECT list(price) FROM (SELECT DISTINCT * FROM t WHERE k = o.k AND id <= o.id + 2000 ORDER BY ALL LIMIT 2)) => [20, 10]
+          (SELECT to_json(list(p)) FROM (SELECT price FROM t WHERE k = o.k AND id <= o.id + 2000 ORDER BY id LIMIT 2) p) => '[{"price":20},{"price":10}]'
+          (SELECT id FROM newest_first WHERE k = o.k LIMIT 1) => k + 2000
+          (SELECT list(price) FROM newest_first n WHERE n.k = o.k) || ARRAY(SELECT price FROM newest_first WHERE newest_first.k = o.k LIMIT 2) => [30, 10, 20, 30, 10]
+          ARRAY(SELECT price FROM newest_first WHERE k = o.k UNION ALL SELECT -price FROM newest_first WHERE k = o.k) => [30, 10, 20, -30, -10, -20]
+          (SELECT price FROM t WHERE id = o.id + 2000 UNION ALL SELECT -1 LIMIT 1) => if(id < 1000, 30, -1)
+          ARRAY(SELECT max(price)::VARCHAR FROM t WHERE k = o.k UNION ALL SELECT unnest(stops) UNION ALL SELECT '0') => ['30'] || stops || ['0']
+          """)
+  void subqueryFollowsTheOrderOfItsRows(String subquery, String expected) {
+    assertRows(
+        """
+        WITH newest_first AS (FROM t ORDER BY id DESC)
+        SELECT count(*) AS row_count, min({a: actual, e: expected}::VARCHAR) FILTER (actual IS DISTINCT FROM expected) AS mismatch
+        FROM (SELECT %s AS actual, %s AS expected FROM t o)
+        """
+            .formatted(subquery, expected),
+        "3000|null");
+  }
+}
