@@ -37,6 +37,7 @@ final class GroupStateMachine extends BaseStateMachine {
   private final BodyListener bodyListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicLong contentBytesSinceSnapshot = new AtomicLong();
+  private final AtomicLong appliedContentBytes = new AtomicLong();
   private final AtomicInteger retentionCount = new AtomicInteger();
   private final AtomicLong compactionLimitBytes = new AtomicLong();
   private final SegmentDirectorySync segmentSync;
@@ -116,6 +117,7 @@ final class GroupStateMachine extends BaseStateMachine {
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     bytesSinceSnapshot.addAndGet((long) content.length + ENTRY_OVERHEAD_BYTES);
     contentBytesSinceSnapshot.addAndGet(content.length);
+    appliedContentBytes.addAndGet(content.length);
     return Message.valueOf(UnsafeByteOperations.unsafeWrap(response));
   }
 
@@ -190,6 +192,11 @@ final class GroupStateMachine extends BaseStateMachine {
   /** Returns the size of the entries since the last snapshot, without their cost of replay. */
   long getContentBytesSinceSnapshot() {
     return contentBytesSinceSnapshot.get();
+  }
+
+  /** Returns the size of all entries that this instance has applied. */
+  long getAppliedContentBytes() {
+    return appliedContentBytes.get();
   }
 
   /** Makes each snapshot compact the database, if that writes at most {@code limitBytes}. */

@@ -391,6 +391,10 @@ public final class RaftMember implements AutoCloseable {
     return stateMachine.getContentBytesSinceSnapshot();
   }
 
+  long getAppliedContentBytes() {
+    return stateMachine.getAppliedContentBytes();
+  }
+
   void setCompactionLimit(long limitBytes) {
     stateMachine.setCompactionLimit(limitBytes);
   }

@@ -225,8 +225,8 @@ public final class Replica implements AutoCloseable {
       lagMonitor.recordProgress(current.getLastApplied().getIndex(), statuses.values());
       reclaimer.reclaimSpace(current, statuses.values());
       long intervalBytes = environment.settings().snapshotIntervalBytes();
-      if (!reclaimer.shouldRetainLog(current.getLastApplied().getIndex(), statuses)
-          || SpaceReclaimer.isLogTooLong(current, intervalBytes)) {
+      if (!reclaimer.shouldRetainLog(current, statuses)
+          || reclaimer.isLogTooLong(current, intervalBytes)) {
         current.compactLog(intervalBytes);
       }
       if (balancer.shouldRequestLeadership(current.isLeader(), own, statuses)) {

@@ -4,6 +4,7 @@ import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.disk.DataDirectory;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,9 @@ final class SpaceReclaimer {
 
   /** The peers that have reported a full disk, and have not been current with free space since. */
   private final Set<Integer> fullPeers = new HashSet<>();
+
+  /** By node index, the applied content bytes at the last poll at which that peer was current. */
+  private final Map<Integer, Long> receivedBytesByPeer = new HashMap<>();
 
   private long pollCount;
 
@@ -60,9 +64,14 @@ final class SpaceReclaimer {
    * may have no space to receive the snapshot. Is called at every poll, with the statuses of the
    * members that respond.
    */
-  boolean shouldRetainLog(long appliedIndex, Map<Integer, ReplicaStatus> peers) {
+  boolean shouldRetainLog(RaftMember member, Map<Integer, ReplicaStatus> peers) {
+    long appliedBytes = member.getAppliedContentBytes();
+    long appliedIndex = member.getLastApplied().getIndex();
     peers.forEach(
         (nodeIndex, status) -> {
+          if (isCurrent(status, appliedIndex, retainedEntryCount)) {
+            receivedBytesByPeer.put(nodeIndex, appliedBytes);
+          }
           if (!status.hasSpace()) {
             fullPeers.add(nodeIndex);
           } else if (isCurrent(status, appliedIndex, retainedEntryCount)) {
@@ -77,12 +86,19 @@ final class SpaceReclaimer {
   }
 
   /**
-   * Returns whether a retained log has reached {@code intervalBytes}, or would take more of the
-   * full peer's disk than a snapshot. A quarter of the interval is always kept, because the table
-   * files lack the write buffer.
+   * Returns whether the part of a retained log that a full peer lacks has reached {@code
+   * intervalBytes}, or would take more of the full peer's disk than a snapshot. A quarter of the
+   * interval is always kept, because the table files lack the write buffer.
    */
-  static boolean isLogTooLong(RaftMember member, long intervalBytes) {
-    long logBytes = member.getContentBytesSinceSnapshot();
+  boolean isLogTooLong(RaftMember member, long intervalBytes) {
+    long receivedBytes =
+        fullPeers.stream()
+            .mapToLong(peer -> receivedBytesByPeer.getOrDefault(peer, 0L))
+            .min()
+            .orElse(0);
+    long logBytes =
+        Math.min(
+            member.getContentBytesSinceSnapshot(), member.getAppliedContentBytes() - receivedBytes);
     try {
       return logBytes >= intervalBytes
           || (logBytes >= intervalBytes / 4

@@ -117,6 +117,39 @@ class FullDiskTest {
     }
   }
 
+  @Test
+  void countsOnlyEntriesThatStoppedFullNodeLacks() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.setSnapshotInterval(256 << 10, Duration.ofHours(1));
+      cluster.startNodes(0, 1);
+      cluster.settings = createSettings(FULL_RESERVE_BYTES);
+      cluster.startAll();
+      for (int index = 0; index < 3; index++) {
+        cluster.putValue(
+            0, cluster.createKeys("value" + index).get(0), TestCluster.createValue(index, 60_000));
+      }
+      List<String> keys = List.of(cluster.createKeys("key").get(0));
+      StateMachine stateMachine =
+          cluster.getGroupField(2, 0, "replica.member.stateMachine", StateMachine.class);
+      waitUntil("node 2 reclaims space", () -> stateMachine.getLatestSnapshot() != null);
+      // Its peers request its status several times between two snapshots.
+      for (int count = 0; count < 2; count++) {
+        long snapshotIndex = stateMachine.getLatestSnapshot().getIndex();
+        cluster.runCall(0, store -> store.deleteKeys(keys));
+        waitUntil(
+            "node 2 takes another snapshot",
+            () -> stateMachine.getLatestSnapshot().getIndex() > snapshotIndex);
+      }
+      cluster.stopNodes(2);
+
+      for (int index = 0; index < 250; index++) {
+        cluster.runCall(0, store -> store.deleteKeys(keys));
+      }
+
+      assertThat(List.of(0, 1)).noneMatch(node -> hasSnapshot(cluster, node));
+    }
+  }
+
   private static boolean hasSnapshot(TestCluster cluster, int node) {
     return !TestCluster.findFiles(cluster.getDirectory(node), "groups/0/replica/snapshots/.*")
         .isEmpty();
