@@ -29,6 +29,9 @@ final class Delivery {
   /** Whether it duplicates a straggler. */
   boolean isSpeculative;
 
+  /** Whether the worker has reported it in a slot, so that its fetch has ended. */
+  boolean hasReportedSlot;
+
   /** Null until the worker has reported it. */
   @Nullable Long inputSizeBytes;
 

@@ -82,7 +82,7 @@ final class FailureTracker {
     hasHealthyWorker = backoffs.isEmpty() || workers.stream().anyMatch(this::isHealthy);
   }
 
-  private boolean isHealthy(WorkerSession worker) {
+  boolean isHealthy(WorkerSession worker) {
     return worker.isAvailable() && !backoffs.containsKey(worker);
   }
 

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 final class ReportHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportHandler.class);
 
+  /** A worker that has not fetched a batch in this time is not expected to finish it. */
+  private static final long FETCH_STALL_NANOS = Duration.ofSeconds(60).toNanos();
+
   private final Dispatcher dispatcher;
   private final LossMonitor lossMonitor;
   private final EventCounters counters;
@@ -88,6 +91,7 @@ final class ReportHandler {
       Delivery delivery = worker.deliveries.get(outputSize.assignmentId());
       if (delivery != null) {
         delivery.outputSizeBytes = outputSize.sizeBytes();
+        delivery.hasReportedSlot = true;
         slotHolders.add(delivery);
       }
     }
@@ -133,15 +137,41 @@ final class ReportHandler {
           hasQueuedRecoveryWork = true;
         }
       } else if (failure != null) {
-        // A duplicate on a worker that is known to fail is no evidence against the batch.
-        boolean isExpected = delivery.isSpeculative && job.failures.isAvoided(delivery.worker);
+        boolean isCounted = recordFailedAttempt(job, delivery, failure, nowNanos);
         delivery.worker.failureCount++;
         job.failures.addWorkerFailure(delivery.worker, nowNanos);
         job.failures.updateHealth(dispatcher.workers);
-        countFailure(job, batchIndex, failure, delivery.worker, isExpected);
+        countFailure(job, batchIndex, failure, delivery.worker, /* isExpected= */ !isCounted);
       }
     }
     dispatcher.removeDelivery(delivery, nowNanos);
+  }
+
+  /** Records a failed attempt, and returns whether it is evidence against its batch. */
+  private boolean recordFailedAttempt(
+      JobSchedule job, Delivery delivery, Failure failure, long nowNanos) {
+    if (failure.code() == ErrorCode.STORE_UNAVAILABLE) {
+      return false;
+    }
+    int batchIndex = delivery.assignment.batchIndex();
+    List<WorkerSession> candidates = new ArrayList<>(dispatcher.workers);
+    // A worker that has staged no batch may be broken, while another's fetch is merely slow.
+    if (job.failures.hasSucceeded(delivery.worker)) {
+      job.getAttempts(batchIndex).stream()
+          .filter(other -> !other.equals(delivery) && hasStalledFetch(other, nowNanos))
+          .forEach(other -> candidates.remove(other.worker));
+    }
+    // A duplicate on a worker that is known to fail is no evidence while another may succeed.
+    return !(delivery.isSpeculative
+            && job.failures.isAvoided(delivery.worker)
+            && candidates.stream().anyMatch(job.failures::isHealthy))
+        && job.failures.addFailedAttempt(batchIndex, delivery.worker, candidates);
+  }
+
+  private static boolean hasStalledFetch(Delivery attempt, long nowNanos) {
+    return attempt.worker.isComputing(attempt)
+        && !attempt.hasReportedSlot
+        && nowNanos - attempt.startedAtNanos > FETCH_STALL_NANOS;
   }
 
   private void acceptFragment(
@@ -223,7 +253,6 @@ final class ReportHandler {
                   failure.message())));
     } else if (failure.code() != ErrorCode.STORE_UNAVAILABLE
         && !isExpected
-        && (worker == null || job.failures.addFailedAttempt(batchIndex, worker, dispatcher.workers))
         && job.failures.addBatchFailure(batchIndex)) {
       job.listener.failJob(
           new Failure(

@@ -41,7 +41,7 @@ final class Speculator {
   static List<ScheduleStatus.Straggler> describeStragglers(JobSchedule job, long nowNanos) {
     return job.attemptsByIndex.values().stream()
         .flatMap(List::stream)
-        .filter(attempt -> isOverdue(attempt, 1, nowNanos))
+        .filter(attempt -> isOverdue(attempt, nowNanos))
         .map(
             attempt ->
                 new ScheduleStatus.Straggler(
@@ -63,7 +63,7 @@ final class Speculator {
     long speculativeCount =
         job.attemptsByIndex.values().stream()
             .flatMap(List::stream)
-            .filter(attempt -> attempt.isSpeculative && !isOverdue(attempt, 1, nowNanos))
+            .filter(attempt -> attempt.isSpeculative && !hasTimedOut(attempt, 1, nowNanos))
             .count();
     for (Delivery straggler : findStragglers(job, nowNanos)) {
       boolean hasSlowWorker = isDelayedBySlowWorker(straggler, nowNanos);
@@ -118,7 +118,8 @@ final class Speculator {
                   .allMatch(
                       attempt ->
                           (attempts.size() == 1 && isDelayedBySlowWorker(attempt, nowNanos))
-                              || isOverdue(attempt, attemptCount, nowNanos))) {
+                              || ((attempt.hasStarted || attempt.isSpeculative)
+                                  && hasTimedOut(attempt, attemptCount, nowNanos)))) {
             stragglers.add(Collections.max(attempts, startOrder));
           }
         });
@@ -169,12 +170,15 @@ final class Speculator {
         && attempt.getStage().timings.isRestartFaster(attempt, nowNanos);
   }
 
-  private static boolean isOverdue(Delivery attempt, int attemptCount, long nowNanos) {
+  private static boolean isOverdue(Delivery attempt, long nowNanos) {
+    return attempt.hasStarted && hasTimedOut(attempt, 1, nowNanos);
+  }
 
-    return attempt.hasStarted
-        && (double) (nowNanos - attempt.startedAtNanos)
-            > attempt.getStage().timings.getStragglerThresholdNanos(attempt)
-                * attemptCount
-                * attemptCount;
+  /** An attempt that waits, possibly behind one that hangs, counts from its assignment. */
+  private static boolean hasTimedOut(Delivery attempt, int attemptCount, long nowNanos) {
+    return (double) (nowNanos - attempt.startedAtNanos)
+        > attempt.getStage().timings.getStragglerThresholdNanos(attempt)
+            * attemptCount
+            * attemptCount;
   }
 }

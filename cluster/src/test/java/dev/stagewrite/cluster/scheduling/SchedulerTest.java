@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.InjectedFaults;
@@ -188,6 +189,69 @@ class SchedulerTest extends SchedulerFixture {
 
     assertThat(healthy.getIndexes()).contains(0);
     assertThat(jobFailures).isEmpty();
+  }
+
+  /**
+   * Runs batch 0 without end on one worker, while two that have staged a batch fail its duplicates.
+   */
+  private void failDuplicatesOfEndlessAttempt(boolean holdsSlot) {
+    FakeWorker holder = new FakeWorker(1);
+    List<FakeWorker> others = List.of(new FakeWorker(1), new FakeWorker(1));
+    addJob(3);
+    others.forEach(worker -> worker.stageOldest(100));
+    if (holdsSlot) {
+      List<WorkerMessage.OutputSize> sizes =
+          List.of(new WorkerMessage.OutputSize(holder.held.get(0).id(), 0));
+      holder.connection.receiveMessage(
+          new WorkerMessage(EPOCH, null, List.of(), List.of(), List.of(), sizes, false));
+    }
+    for (int step = 0; step < 300 && jobFailures.isEmpty(); step++) {
+      others.stream()
+          .filter(worker -> !worker.held.isEmpty())
+          .forEach(worker -> worker.failOldest(ErrorCode.FAILURE));
+      advanceClock(1000);
+    }
+  }
+
+  @Test
+  void failingBatchStopsItsJobBesideHungFetch() {
+    failDuplicatesOfEndlessAttempt(/* holdsSlot= */ false);
+
+    assertThat(jobFailures)
+        .first()
+        .extracting(Failure::message)
+        .asString()
+        .contains("4 failures of batch 0");
+    assertThat(clock.get()).isBetween(60_000_000_000L, 100_000_000_000L);
+  }
+
+  /**
+   * Expected to fail: a long batch beside workers with nearly full disks causes the same events.
+   */
+  @Test
+  void knownIssueFailingBatchRunsOnBesideHungComputation() {
+    failDuplicatesOfEndlessAttempt(/* holdsSlot= */ true);
+
+    assertThatThrownBy(() -> assertThat(jobFailures).isNotEmpty())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void duplicatesAgainIfDuplicateWaitsBehindHungAttempt() {
+    FakeWorker healthy = new FakeWorker(1);
+    List<FakeWorker> hungWorkers = List.of(new FakeWorker(1), new FakeWorker(1));
+    addJob(2);
+    healthy.failOldest(ErrorCode.STORE_UNAVAILABLE);
+    advanceClock(1000);
+    assertThat(hungWorkers).allSatisfy(worker -> assertThat(worker.held).hasSize(1));
+    for (int step = 0; step < 600; step++) {
+      advanceClock(1000);
+      if (!healthy.held.isEmpty()) {
+        healthy.stageOldest(100);
+      }
+    }
+
+    assertThat(collectedIndexes).containsExactlyInAnyOrder(0, 1);
   }
 
   @Test
