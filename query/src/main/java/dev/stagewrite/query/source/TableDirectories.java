@@ -26,7 +26,7 @@ final class TableDirectories {
 
   private static final Pattern MARKER_PATTERN =
       Pattern.compile(
-          "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
+          "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|_states/[^/]+/state$|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
 
   /** The paths below its root at which a table may have data files. */
   private static final Pattern ICEBERG_DATA_PATTERN =
@@ -139,7 +139,9 @@ final class TableDirectories {
     if (store.headObject(root.resolve("metadata/version-hint.text")).isPresent()
         || findObject(store, root.resolve("metadata"), path -> path.contains(".metadata.json"))
             .isPresent()
-        || findObject(store, root.resolve("_jobs"), path -> path.contains("/plans/")).isPresent()) {
+        || findObject(store, root.resolve("_jobs"), path -> path.contains("/plans/")).isPresent()
+        || findObject(store, root.resolve("_states"), path -> path.endsWith("/state"))
+            .isPresent()) {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' at %s lies inside the Iceberg table %s, and may include uncommitted or deleted files. Give the table's location or its current metadata file, and filter in the query",
           name, prefix, root);

@@ -20,6 +20,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which objects below a prefix are read, and what their directories add. */
 class InputListingTest extends InputTestBase {
@@ -69,6 +70,15 @@ class InputListingTest extends InputTestBase {
     fixture.writeFile("table/" + marker, new byte[1]);
     assertInvalid(() -> fixture.openInput("table/" + directory), expectedText);
     assertThat(fixture.readRows("table/" + directory + "/0.parquet")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lake", "lake/table", "lake/table/data", "lake/table/data/job"})
+  void refusesUnfinishedCopy(String prefix) throws IOException {
+    fixture.writeParquet("lake/table/data/job/0.parquet", "SELECT 1 AS id");
+    assertThat(fixture.readRows(prefix)).hasSize(1);
+    fixture.writeFile("lake/table/_states/stagewrite-inspection-copy/state", new byte[1]);
+    assertInvalid(() -> fixture.openInput(prefix), "uncommitted");
   }
 
   @Test
