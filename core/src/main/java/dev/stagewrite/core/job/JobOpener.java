@@ -166,28 +166,33 @@ public final class JobOpener {
     if (found.head().isEmpty() && !table.isInCatalog()) {
       NewTableChecker.checkLocation(table);
     }
+    JobStateMachine stateMachine = new JobStateMachine(table, jobId);
+    Optional<JobState> commit = found.head().flatMap(stateMachine::findExpiredCommit);
+    if (commit.isPresent()) {
+      stateMachine.writeState(null, commit.get());
+      return;
+    }
     long nowMillis = table.getEnvironment().clock().millis();
-    new JobStateMachine(table, jobId)
-        .writeState(
+    stateMachine.writeState(
+        null,
+        new JobState(
+            JobState.Status.ABORTED,
+            1,
+            StateReconciler.UNKNOWN,
+            StateReconciler.UNKNOWN,
+            List.of(),
+            optionsHash,
+            nowMillis,
+            nowMillis,
             null,
-            new JobState(
-                JobState.Status.ABORTED,
-                1,
-                StateReconciler.UNKNOWN,
-                StateReconciler.UNKNOWN,
-                List.of(),
-                optionsHash,
-                nowMillis,
-                nowMillis,
-                null,
-                null,
-                reason,
-                found
-                    .head()
-                    .filter(TableHead::isInCatalog)
-                    .map(head -> head.metadata().uuid())
-                    .orElse(null),
-                false));
+            null,
+            reason,
+            found
+                .head()
+                .filter(TableHead::isInCatalog)
+                .map(head -> head.metadata().uuid())
+                .orElse(null),
+            false));
   }
 
   /**

@@ -171,9 +171,23 @@ public final class JobStateMachine {
       if (current.state().hasEnded()) {
         return current.state();
       }
-      JobState state = current.state();
-      writeState(
-          current, findCommitUnderOtherName(state, head).orElseGet(() -> state.toAborted(reason)));
+      writeState(current, createFinalState(current.state(), head, reason));
     }
+  }
+
+  /** Returns the state that an abort gives an OPEN job: COMMITTED if it has published after all. */
+  public JobState createFinalState(JobState state, Optional<TableHead> head, String reason) {
+    return findCommitUnderOtherName(state, head)
+        .or(() -> head.flatMap(this::findExpiredCommit))
+        .orElseGet(() -> state.toAborted(reason));
+  }
+
+  /** Rebuilds the COMMITTED state of an expired job from its second copy. */
+  Optional<JobState> findExpiredCommit(TableHead head) {
+    return StateReconciler.findExpiredState(table, head, table.getLayout().getExpiredState(jobId))
+        .flatMap(
+            copy ->
+                Optional.ofNullable(copy.result())
+                    .map(result -> copy.toCommitted(result, head.metadata().uuid()).toExpired()));
   }
 }

@@ -225,7 +225,7 @@ public final class GarbageCollector {
 
   /** Aborts only the plan of {@code abandoned}, and returns the job's state afterwards. */
   private JobState abortAbandonedJob(String jobId, JobState abandoned) {
-    new StateReconciler(table, jobId).reconcileState();
+    Optional<TableHead> head = new StateReconciler(table, jobId).reconcileState().head();
     JobStateMachine stateMachine = new JobStateMachine(table, jobId);
     while (true) {
       JobStateMachine.Observation current = stateMachine.resolveState();
@@ -234,11 +234,11 @@ public final class GarbageCollector {
       }
       stateMachine.writeState(
           current,
-          current
-              .state()
-              .toAborted(
-                  "it was abandoned; its deadline was "
-                      + Instant.ofEpochMilli(abandoned.deadlineMillis())));
+          stateMachine.createFinalState(
+              current.state(),
+              head,
+              "it was abandoned; its deadline was "
+                  + Instant.ofEpochMilli(abandoned.deadlineMillis())));
     }
   }
 

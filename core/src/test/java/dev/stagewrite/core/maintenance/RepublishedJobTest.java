@@ -7,6 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
@@ -56,6 +59,32 @@ class RepublishedJobTest {
         () -> fixture.stageJob("lost", OVERWRITE_PARTITIONS, "eu:3"),
         ErrorCode.CORRUPT_DATA,
         "already published");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "deadline", "lostState"})
+  void abortKeepsExpiredJobCommitted(String cause) {
+    Location stateFile = table.getLayout().getJobState("first");
+    fixture.stageJob("first", APPEND, "a");
+    byte[] openState = fixture.store.readObject(stateFile);
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", APPEND, "b");
+    new VersionManager(table).expireVersions(Duration.ZERO, 1, false);
+    table.writeFile(stateFile, openState);
+    JobStateMachine stateMachine = new JobStateMachine(table, "first");
+
+    if (cause.equals("abort")) {
+      stateMachine.abortJob("test");
+    } else if (cause.equals("deadline")) {
+      fixture.advanceClock(Duration.ofDays(8));
+      new GarbageCollector(table).collectTable(false);
+    } else {
+      fixture.store.deleteObjects(List.of(stateFile));
+      new JobOpener(table).abortUnopenedJob("first", "hash", "test");
+    }
+
+    assertThat(stateMachine.readState().state().status()).isEqualTo(JobState.Status.COMMITTED);
+    assertThat(fixture.readVersion(2)).containsExactly("a", "b");
   }
 
   private void replaceInMetadata(String text, String replacement) {
