@@ -448,6 +448,31 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [spark-self-read-attribution](bug-spark-self-read-attribution.md) | Spark attributed an overwrite's rows to the wrong read |
 | [spark-self-read-without-snapshot](bug-spark-self-read-without-snapshot.md) | A Spark overwrite replaced a commit after a read that names no snapshot |
 | [string-agg-memory](bug-string-agg-memory.md) | string_agg of a large group ran out of memory |
+| [abort-of-expired-job](bug-abort-of-expired-job.md) | An abort succeeded for a published job whose state had been restored |
+| [catalog-gateway-404](bug-catalog-gateway-404.md) | A gateway's 404 was taken for a dropped catalog table |
+| [catalog-token-not-renewed](bug-catalog-token-not-renewed.md) | A node never replaced an expired catalog token |
+| [cleanup-of-republished-job](bug-cleanup-of-republished-job.md) | A job's cleanup deleted live files if its id had been published twice |
+| [denied-table-log](bug-denied-table-log.md) | A prefix inside a table was read if the table's log could not be listed |
+| [duplicate-waits-behind-hung-attempt](bug-duplicate-waits-behind-hung-attempt.md) | A duplicate that waited behind a hung attempt blocked its batch |
+| [failing-batch-beside-hung-fetch](bug-failing-batch-beside-hung-fetch.md) | A batch that failed on every working worker never stopped its job |
+| [foreign-table-behind-listing](bug-foreign-table-behind-listing.md) | `drop` and `gc` deleted another engine's metadata after an incomplete listing |
+| [full-node-loses-short-log](bug-full-node-loses-short-log.md) | A full node that missed 10 MB of log was sent a snapshot of 57 MB |
+| [import-after-retyped-column](bug-import-after-retyped-column.md) | Files that were imported after a column was retyped read NULL in it |
+| [large-stored-objects-flood-store](bug-large-stored-objects-flood-store.md) | Short ranges of stored exchange objects above 1 MiB flooded the store |
+| [large-strings-exhaust-heap](bug-large-strings-exhaust-heap.md) | A few strings of several megabytes exhausted the heap |
+| [launcher-misses-edit-during-build](bug-launcher-misses-edit-during-build.md) | The launcher did not rebuild a source that changed during a build |
+| [lost-node-holds-permits](bug-lost-node-holds-permits.md) | A lost store node held its peers' upload permits for 2 minutes |
+| [lost-state-in-catalog](bug-lost-state-in-catalog.md) | A lost state let an append commit again after a catalog had expired it |
+| [order-in-correlated-subquery](bug-order-in-correlated-subquery.md) | A correlated subquery lost the order of its rows |
+| [profile-false-counts](bug-profile-false-counts.md) | A profile stated too few rows after a failover or a resumption |
+| [recreated-input-without-credentials](bug-recreated-input-without-credentials.md) | A worker got no credentials for an input table that was created again |
+| [repair-undoes-repeated-rollback](bug-repair-undoes-repeated-rollback.md) | repair undid a rollback that had been repeated after a kill |
+| [request-delayed-across-drop](bug-request-delayed-across-drop.md) | A request that is delayed across `drop` reaches the next table |
+| [rollback-target-expired](bug-rollback-target-expired.md) | A rolled-back job read as committed once the rollback's target had expired |
+| [row-ids-and-sort-order-id](bug-row-ids-and-sort-order-id.md) | Rewritten rows get new row ids, and sorted files state no sort order |
+| [three-hung-attempts](bug-three-hung-attempts.md) | Three hung attempts kept a batch from a healthy worker |
+| [timeout-at-refused-location](bug-timeout-at-refused-location.md) | A timeout or abort did not end planning at a refused location |
+| [unfinished-copy-read-as-prefix](bug-unfinished-copy-read-as-prefix.md) | A job read an unfinished copy as a prefix of Parquet files |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |
