@@ -19,6 +19,7 @@ public final class CteInliningGuard {
       List.of(
           Pattern.compile("SAMPLE"),
           Pattern.compile("LIMIT|TOP_N"),
+          Pattern.compile("ORDER_BY|TOP_N"),
           Pattern.compile("GROUP_BY|AGGREGATE"),
           Pattern.compile("WINDOW"),
           Pattern.compile("ASOF"));

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.planner;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.AggregateCall;
@@ -145,9 +146,7 @@ final class SubqueryLocalizer {
           SortKey.appendColumns(distinct.order(), distinct.listColumns()));
     }
     if (operator instanceof Aggregate aggregate) {
-      Map<String, AggregateCall> calls = new LinkedHashMap<>(aggregate.calls());
-      calls.replaceAll((name, call) -> orderCall(call, aggregate.inputOrder()));
-      return new Aggregate(aggregate.input(), aggregate.keys(), calls, List.of());
+      return orderAggregate(aggregate);
     }
     if (operator instanceof Window window && !distributor.isRowId(window)) {
       Map<String, Expression> calls = new LinkedHashMap<>(window.calls());
@@ -155,6 +154,37 @@ final class SubqueryLocalizer {
       return new Window(window.input(), window.keys(), calls, List.of());
     }
     return operator;
+  }
+
+  /**
+   * Several calls that expose the order of the rows share one rank, so that their results align.
+   */
+  private Aggregate orderAggregate(Aggregate aggregate) {
+    List<Expression> exposingCalls =
+        aggregate.calls().values().stream()
+            .filter(
+                call ->
+                    AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(call.name())
+                        || call.name().matches("arg_?m(in|ax).*|m(in|ax)_by"))
+            .map(AggregateCall::toExpression)
+            .filter(call -> !aggregate.keys().containsAll(call.getColumns()))
+            .toList();
+    Operator input = aggregate.input();
+    List<SortKey> order = new ArrayList<>(aggregate.inputOrder());
+    if (exposingCalls.size() > 1) {
+      JsonNode tree = factory.parseQuery("SELECT rank() OVER ()").at("/select_list/0");
+      input.listColumns().stream()
+          .filter(Expression.listColumns(exposingCalls)::contains)
+          .forEach(
+              column ->
+                  tree.withArrayProperty("orders").add(new SortKey(column, false, false).toTree()));
+      String rank = factory.createColumn();
+      input = new Window(input, List.of(), Map.of(rank, factory.createExpression(tree)), List.of());
+      order.add(new SortKey(rank, false, false));
+    }
+    Map<String, AggregateCall> calls = new LinkedHashMap<>(aggregate.calls());
+    calls.replaceAll((name, call) -> orderCall(call, order));
+    return new Aggregate(input, aggregate.keys(), calls, List.of());
   }
 
   private AggregateCall orderCall(AggregateCall call, List<SortKey> inputOrder) {

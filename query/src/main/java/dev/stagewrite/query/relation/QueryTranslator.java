@@ -92,6 +92,14 @@ public final class QueryTranslator {
     SharedQuery query =
         new SharedQuery(
             factory.createName("shared"), relation.operator(), name.startsWith("__duckdb_delim_"));
+    if (!relation.order().isEmpty() && !query.isCorrelation()) {
+      // Each reference sorts the rows itself, and all must break ties alike.
+      relation =
+          new Relation(
+              relation.operator(),
+              relation.columns(),
+              SortKey.appendColumns(relation.order(), relation.listRequiredColumns()));
+    }
     commonTables = new HashMap<>(commonTables);
     commonTables.put(name, new CommonTable(query, relation));
   }

@@ -3,6 +3,7 @@ package dev.stagewrite.query.planner;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares each correlated subquery with an expression of the outer row that reads no order. */
 class CorrelatedOrderTest extends GuardedQueryTestBase {
@@ -56,6 +57,7 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
           ARRAY(SELECT price FROM newest_first WHERE k = o.k UNION ALL SELECT -price FROM newest_first WHERE k = o.k) => [30, 10, 20, -30, -10, -20]
           (SELECT price FROM t WHERE id = o.id + 2000 UNION ALL SELECT -1 LIMIT 1) => if(id < 1000, 30, -1)
           ARRAY(SELECT max(price)::VARCHAR FROM t WHERE k = o.k UNION ALL SELECT unnest(stops) UNION ALL SELECT '0') => ['30'] || stops || ['0']
+          (SELECT stops FROM t WHERE id = o.id + 2000 UNION ALL SELECT NULL LIMIT 1) => if(id < 1000, ['M' || id + 2000, 'Z', 'B'], NULL)
           """)
   void subqueryFollowsTheOrderOfItsRows(String subquery, String expected) {
     assertRows(
@@ -66,5 +68,33 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
         """
             .formatted(subquery, expected),
         "3000|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "first(id) = -first(-id) AND last(id) = -last(-id)",
+        "list(-id) = [-x FOR x IN list(id)]",
+        "list(-id ORDER BY k) = [-x FOR x IN list(id ORDER BY k)]",
+        "arg_max(id, k) = -max_by(-id, k)"
+      })
+  void callsOfOneAggregateSeeOneOrder(String condition) {
+    assertRows(
+        "SELECT DISTINCT (SELECT %s FROM t WHERE k = o.k AND id <= o.id) AS is_aligned FROM t o"
+            .formatted(condition),
+        "true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FROM t", "SELECT id, max(price) AS price FROM t GROUP BY id"})
+  void referencesToASortedCteBreakItsTiesAlike(String rows) {
+    assertRows(
+        """
+        WITH ranked AS (%s ORDER BY price DESC)
+        SELECT count(*) AS row_count, count(DISTINCT id) AS id_count
+        FROM ((FROM ranked LIMIT 100) UNION ALL (FROM ranked LIMIT 200 OFFSET 100) UNION ALL (FROM ranked OFFSET 300))
+        """
+            .formatted(rows),
+        "3000|3000");
   }
 }
