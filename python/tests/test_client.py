@@ -239,3 +239,55 @@ def test_does_not_resend_job_of_dropped_table(
     finally:
         cluster.start_nodes()
     assert client.get_history(table) == []
+
+
+def test_progress_does_not_resend_superseded_submission(cluster, client, table):
+    source = f"{table}_source"
+    client.run_job(Query(table=source, sql="SELECT -1 AS id"), "invalid")
+    query = Query(
+        table=table,
+        sql="FROM events",
+        inputs={"events": source},
+        checks=["FROM t WHERE id < 0"],
+    )
+    with cluster.pause_worker():
+        assert not client.submit_job(query, "job").has_ended
+    with pytest.raises(stagewrite.StagewriteError, match="check"):
+        cluster.create_client().follow_job(table, "job")
+    client.run_job(Query(table=source, sql="SELECT 1 AS id"), "valid")
+    client.run_job(query, "job", should_commit=False, should_restart=True)
+    nodes = cluster.control_nodes("status")
+    (active_pid,) = (
+        node["pid"] for node in nodes if node["health"].get("role") == "active"
+    )
+    os.kill(active_pid, signal.SIGKILL)
+    try:
+        assert client.get_progress(table, "job").phase in ("STAGED", "NOT_RUNNING")
+    finally:
+        cluster.start_nodes()
+    assert client.get_history(table) == []
+
+
+@pytest.mark.parametrize("method_name", ["run_job", "submit_job"])
+@pytest.mark.parametrize(
+    ("error_type", "is_superseded"),
+    [(stagewrite.OutcomeUnknownError, True), (stagewrite.InvalidInputError, False)],
+)
+def test_submission_supersedes_earlier_one_unless_refused(
+    cluster, client, table, monkeypatch, method_name, error_type, is_superseded
+):
+    requests = []
+
+    def fail_request(_operation, request, _job_id):
+        requests.append(request)
+        raise error_type("injected failure")
+
+    query = Query(table=table, sql="SELECT 1 AS id")
+    with cluster.pause_worker():
+        client.submit_job(query, "job")
+    monkeypatch.setattr(client, "_call_job_operation", fail_request)
+    with pytest.raises(error_type):
+        getattr(client, method_name)(query, "job", should_restart=True)
+    with pytest.raises(error_type):
+        client.get_progress(table, "job")
+    assert ("submissionId" not in requests[-1]) == is_superseded

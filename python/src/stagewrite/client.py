@@ -11,7 +11,7 @@ from typing import Any
 
 from stagewrite._progress import ProgressReporter
 from stagewrite._transport import Transport
-from stagewrite.errors import StagewriteError, create_error
+from stagewrite.errors import InvalidInputError, StagewriteError, create_error
 from stagewrite.query import Query
 from stagewrite.responses import (
     JobComparison,
@@ -83,7 +83,7 @@ class Client:
         # Another thread may submit the same job, so this call polls its own submission.
         return self._await_end(
             query.table,
-            _check_success(self._send_submission(submission)),
+            _check_success(self._start_submission(submission)),
             lambda: self._poll_submission(submission),
             show_progress,
             on_progress,
@@ -107,10 +107,8 @@ class Client:
             should_restart: Whether an open job is planned again on the current inputs.
         """
         submission = _create_submission(query, job_id, should_commit, should_restart)
-        progress = self._send_submission(submission)
-        if progress.has_ended:
-            self._unfinished_submissions.pop((query.table, job_id), None)
-        else:
+        progress = self._start_submission(submission)
+        if not progress.has_ended:
             self._unfinished_submissions[query.table, job_id] = submission
         return _check_success(progress)
 
@@ -142,7 +140,8 @@ class Client:
         """Return a job's progress, after waiting up to 250 ms for the job to end.
 
         After `submit_job`, it describes that submission until it has reported its end,
-        and sends it again if a failover has lost it.
+        and sends it again if a failover has lost it. A later `submit_job`, `run_job` or
+        `abort_job` of the job supersedes that submission.
         """
         submission = self._unfinished_submissions.get((table, job_id))
         return self._poll_job(table, job_id, submission)
@@ -203,6 +202,18 @@ class Client:
         ):
             self._unfinished_submissions.pop((table, job_id), None)
         return progress
+
+    def _start_submission(self, submission: _Submission) -> JobProgress:
+        """Send `submission`. Unless refused, it supersedes its job's earlier one."""
+        query = submission.body["query"]
+        key = (query["table"], query["jobId"])
+        earlier_submission = self._unfinished_submissions.pop(key, None)
+        try:
+            return self._send_submission(submission)
+        except InvalidInputError:
+            if earlier_submission is not None:
+                self._unfinished_submissions.setdefault(key, earlier_submission)
+            raise
 
     def _send_submission(self, submission: _Submission) -> JobProgress:
         job_id = submission.body["query"]["jobId"]
