@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 
 /**
  * The properties by which a catalog table remembers its jobs (rule 20). Other engines copy
@@ -54,7 +55,11 @@ public record JobProperties(TableHead head) {
    * Returns the paths below the catalog's state location that can hold states of the table's jobs.
    */
   List<String> listStatePaths() {
-    String value = head.metadata().properties().getOrDefault(STATE_PATHS_PROPERTY, "[]");
+    return listStatePaths(head.metadata());
+  }
+
+  static List<String> listStatePaths(TableMetadata metadata) {
+    String value = metadata.properties().getOrDefault(STATE_PATHS_PROPERTY, "[]");
     return List.of(Json.decodeValue(value.getBytes(UTF_8), String[].class));
   }
 

@@ -53,7 +53,10 @@ public final class StoredChecks {
         FORMER_NAMES_PROPERTY, new String(Json.encodeValue(names), StandardCharsets.UTF_8));
   }
 
-  /** Returns the names of the tables that this one was copied from. The set ignores case. */
+  /**
+   * Returns the names of the tables that this one was copied from, and those under which jobs were
+   * committed to it in a catalog, which can include its present name. The set ignores case.
+   */
   public static Set<String> readFormerNames(TableMetadata metadata) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     Collections.addAll(
@@ -61,6 +64,9 @@ public final class StoredChecks {
         Json.decodeValue(
             metadata.property(FORMER_NAMES_PROPERTY, "[]").getBytes(StandardCharsets.UTF_8),
             String[].class));
+    for (String path : JobProperties.listStatePaths(metadata)) {
+      names.add(path.substring(path.lastIndexOf('/') + 1));
+    }
     return names;
   }
 

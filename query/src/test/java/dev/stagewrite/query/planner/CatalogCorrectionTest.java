@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -16,7 +18,9 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.JobRunner;
+import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +33,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -121,6 +126,48 @@ class CatalogCorrectionTest {
                   .rows())
           .containsExactly(Map.of("total", "99989993"));
     }
+  }
+
+  @Test
+  void storedCheckReadsRenamedTableUnderFormerName() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      createTable(catalog);
+      String row = "SELECT 1::BIGINT AS id, 0::BIGINT AS amount";
+      Location input = Location.of(directory.resolve("input"));
+      runCheckedJob(QueryRequest.of("input", input, row, Map.of()));
+      runCheckedJob(
+          QueryRequest.of("first", LOCATION, row, Map.of())
+              .withProperties(
+                  Map.of(
+                      "stagewrite.check.unique",
+                      "SELECT id FROM invoices GROUP BY id HAVING count(*) > 1")));
+      catalog.backend.renameTable(
+          TableIdentifier.of("billing", "invoices"), TableIdentifier.of("billing", "renamed"));
+      Location renamed = Location.parse("iceberg://lake/billing/renamed");
+
+      assertFailure(
+          () ->
+              runCheckedJob(
+                  QueryRequest.of(
+                          "duplicate", renamed, "FROM invoices", Map.of("invoices", List.of(input)))
+                      .withMode(WriteMode.APPEND)),
+          ErrorCode.VERIFICATION_MISMATCH,
+          "GROUP BY");
+      QueryRequest distinct =
+          QueryRequest.of("distinct", renamed, "SELECT 2 AS id, 0 AS amount", Map.of());
+      assertThat(runCheckedJob(distinct.withMode(WriteMode.APPEND)).rowCount()).isEqualTo(1);
+    }
+  }
+
+  private CommitResult runCheckedJob(QueryRequest request) {
+    Job job = requireNonNull(new QueryPlanner(environment).openJob(request).job());
+    try (BatchRunner runner = new BatchRunner(job, directory.resolve("scratch"))) {
+      IntStream.range(0, job.getPlan().batchCount())
+          .forEach(index -> runner.runBatch(index, () -> {}));
+    }
+    Committer committer = new Committer(job);
+    CheckRunner.enableChecks(job, committer, new TableQuery(environment), null);
+    return committer.commitJob();
   }
 
   private Table createTable(TestCatalog catalog) throws IOException {
