@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.TableHead;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,13 +50,15 @@ final class PartitionSpecAssigner {
 
   private PartitionSpecAssigner() {}
 
-  /** Returns the spec of a job's files; {@code metadata} is null for a new table. */
+  /** Returns the spec of a job's files; {@code head} is null for a new table. */
   static PartitionSpec assignSpec(
-      Schema schema, List<String> partitionBy, WriteMode mode, @Nullable TableMetadata metadata) {
+      Schema schema, List<String> partitionBy, WriteMode mode, @Nullable TableHead head) {
+    TableMetadata metadata = head == null ? null : head.metadata();
+    boolean isInCatalog = head != null && head.isInCatalog();
     List<Term> terms = parseTerms(schema, String.join(",", partitionBy).strip());
     PartitionSpec spec;
     if (metadata == null || mode == WriteMode.OVERWRITE) {
-      spec = buildSpec(schema, terms, metadata);
+      spec = buildSpec(schema, terms, metadata, isInCatalog);
     } else if (terms.isEmpty() || matchesSpec(terms, metadata.spec())) {
       spec =
           buildSpec(
@@ -64,7 +68,8 @@ final class PartitionSpecAssigner {
                       field ->
                           new Term(field.sourceId(), field.transform().toString(), field.name()))
                   .toList(),
-              metadata);
+              metadata,
+              isInCatalog);
     } else {
       throw StagewriteException.ofInvalidInput(
           "Mode %s cannot change the partitioning of table %s from %s to %s. Use mode overwrite, or omit the partition fields",
@@ -149,7 +154,7 @@ final class PartitionSpecAssigner {
   }
 
   private static PartitionSpec buildSpec(
-      Schema schema, List<Term> terms, @Nullable TableMetadata metadata) {
+      Schema schema, List<Term> terms, @Nullable TableMetadata metadata, boolean isInCatalog) {
     // Renaming a partition field adds a spec with the same fields, so the default comes first.
     List<PartitionSpec> specs =
         metadata == null
@@ -161,6 +166,17 @@ final class PartitionSpecAssigner {
             .map(PartitionSpec::specId)
             .findFirst()
             .orElseGet(() -> specs.stream().mapToInt(PartitionSpec::specId).max().orElse(-1) + 1);
+    // A commit renames colliding fields of existing specs, but a catalog has no such update.
+    List<PartitionSpec> immutableSpecs = isInCatalog ? specs : List.of();
+    List<PartitionField> immutableFields =
+        immutableSpecs.stream().flatMap(spec -> spec.fields().stream()).toList();
+    checkColumnNames(schema, immutableFields);
+    for (PartitionSpec spec : immutableSpecs) {
+      if (spec.specId() == specId) {
+        byte[] content = PartitionSpecParser.toJson(spec).getBytes(StandardCharsets.UTF_8);
+        return PartitionSpecParser.fromJson(schema, Json.decodeValue(content, ObjectNode.class));
+      }
+    }
     int nextFieldId = metadata == null ? FIRST_FIELD_ID : metadata.lastAssignedPartitionId() + 1;
     ObjectNode json = Json.MAPPER.createObjectNode().put("spec-id", specId);
     ArrayNode fields = json.putArray("fields");
@@ -175,7 +191,11 @@ final class PartitionSpecAssigner {
       int fieldId = existing == null ? nextFieldId++ : existing.fieldId();
       Types.NestedField column = schema.findField(term.name());
       boolean isNameFree =
-          (column == null || column.fieldId() == term.sourceId()) && names.add(term.name());
+          (column == null || column.fieldId() == term.sourceId())
+              && immutableFields.stream()
+                  .noneMatch(
+                      field -> field.fieldId() != fieldId && field.name().equals(term.name()))
+              && names.add(term.name());
       fields
           .addObject()
           .put("name", isNameFree ? term.name() : term.name() + "_" + fieldId)
@@ -184,6 +204,19 @@ final class PartitionSpecAssigner {
           .put("field-id", fieldId);
     }
     return PartitionSpecParser.fromJson(schema, json);
+  }
+
+  /** Iceberg refuses a column with the name of a partition field whose source is another column. */
+  private static void checkColumnNames(Schema schema, List<PartitionField> fields) {
+    for (PartitionField field : fields) {
+      Types.NestedField column = schema.findField(field.name());
+      String source = schema.findColumnName(field.sourceId());
+      if (column != null && source != null && column.fieldId() != field.sourceId()) {
+        throw StagewriteException.ofInvalidInput(
+            "Column '%s' has the name of the table's current or earlier partition field %s(%s), which a catalog cannot rename. Rename the column",
+            field.name(), field.transform(), source);
+      }
+    }
   }
 
   private static boolean matchesSpec(List<Term> terms, PartitionSpec spec) {

@@ -77,7 +77,8 @@ public final class SchemaAssigner {
                     replaceUnknownTypes(columns.asStruct()).asStructType().fields(),
                     columns.identifierFieldIds()))
             : evolveSchema(metadata, columns, mode, checksNulls);
-    return TableDefinition.of(PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, metadata))
+    return TableDefinition.of(
+            PartitionSpecAssigner.assignSpec(schema, partitionBy, mode, head.orElse(null)))
         .withInheritedSortOrder(metadata != null && metadata.sortOrder().isSorted())
         .withWriterProperties(
             metadata == null ? Map.of() : TableProperties.selectWriterProperties(metadata));

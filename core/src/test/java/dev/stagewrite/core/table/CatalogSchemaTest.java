@@ -19,6 +19,7 @@ import dev.stagewrite.core.testing.TestTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
@@ -33,6 +34,7 @@ class CatalogSchemaTest {
   @AutoClose private TestCatalog catalog;
   private TestTable fixture;
   private OtherEngine engine;
+  private int jobCount;
 
   @BeforeEach
   void startCatalog() throws Exception {
@@ -72,6 +74,65 @@ class CatalogSchemaTest {
         () -> fixture.commitJob("job", WriteMode.OVERWRITE_PARTITIONS, "eu:1"),
         ErrorCode.INVALID_INPUT,
         "spec id 0");
+  }
+
+  @Test
+  void partitionFieldsOfAllSpecsHaveDistinctNames() {
+    for (String partitionBy :
+        List.of(
+            "bucket(4, region)",
+            "bucket(8, region)",
+            "bucket(8, region), amount",
+            "bucket(4, region)",
+            "bucket(8, region)")) {
+      Job job = commitEmptyJob(OVERWRITE, TestTable.SCHEMA, partitionBy);
+      assertThat(fixture.table.loadHead().metadata().spec().fields())
+          .isEqualTo(job.getSpec().fields());
+    }
+    assertThat(fixture.table.loadHead().metadata().specs())
+        .flatMap(PartitionSpec::fields)
+        .map(field -> field.fieldId() + ":" + field.name())
+        .containsOnly("1000:region_bucket", "1001:region_bucket_1001", "1002:amount");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "OVERWRITE"})
+  void refusesColumnWithNameOfPartitionField(WriteMode mode) {
+    commitEmptyJob(OVERWRITE, TestTable.SCHEMA, "bucket(4, region)");
+    List<Types.NestedField> columns = new ArrayList<>(TestTable.SCHEMA.columns());
+    columns.add(Types.NestedField.optional(3, "region_bucket", Types.StringType.get()));
+    assertFailure(
+        () -> commitEmptyJob(mode, new Schema(columns)),
+        ErrorCode.INVALID_INPUT,
+        "'region_bucket'");
+  }
+
+  @Test
+  void replacedIdentityColumnGetsDistinctPartitionName() {
+    commitEmptyJob(OVERWRITE, TestTable.SCHEMA, "region");
+    Schema columns = new Schema(Types.NestedField.optional(1, "region", Types.DateType.get()));
+    commitEmptyJob(OVERWRITE, columns, "region");
+    commitEmptyJob(APPEND, columns, "region");
+    assertThat(fixture.table.loadHead().metadata().specs())
+        .flatMap(PartitionSpec::fields)
+        .map(field -> field.fieldId() + ":" + field.name())
+        .containsOnly("1000:region", "1001:region_1001");
+  }
+
+  private Job commitEmptyJob(WriteMode mode, Schema columns, String... partitionBy) {
+    Job job =
+        new JobOpener(fixture.table)
+            .openJob(
+                "job-" + jobCount++,
+                Map.of(),
+                head ->
+                    JobDefinition.of(
+                        mode,
+                        SchemaAssigner.assignDefinition(columns, List.of(partitionBy), mode, head),
+                        0))
+            .job();
+    new Committer(job).commitJob();
+    return job;
   }
 
   private void setRegionAsIdentifier() {
