@@ -28,6 +28,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -128,7 +132,10 @@ public final class CoordinatorClient implements JobService {
               openConnection(endpoint.resolve("/api/v2/" + operation), timeout, processingTimeout);
           isConnected = true;
           mayHaveBeenSent = true;
-          byte[] response = exchangeBodies(connection, body);
+          byte[] response =
+              processingTimeout.isZero()
+                  ? exchangeBodies(connection, body)
+                  : exchangeWhileResponsive(endpoint, connection, body, timeout);
           hasReachedCoordinator |= connection.getResponseCode() != HttpURLConnection.HTTP_NOT_FOUND;
           if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
             activeIndex = index;
@@ -203,6 +210,39 @@ public final class CoordinatorClient implements JobService {
     connection.setDoOutput(true);
     connection.connect();
     return connection;
+  }
+
+  /** Waits beyond {@code timeout} only while {@code endpoint} answers health requests. */
+  private byte[] exchangeWhileResponsive(
+      URI endpoint, HttpURLConnection connection, byte[] body, Duration timeout)
+      throws IOException {
+    FutureTask<byte[]> response = new FutureTask<>(() -> exchangeBodies(connection, body));
+    Thread thread = new Thread(response, "stagewrite-coordinator-request");
+    // An abandoned request must not delay the program's exit.
+    thread.setDaemon(true);
+    thread.start();
+    while (true) {
+      try {
+        return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        try {
+          HttpURLConnection probe =
+              openConnection(endpoint.resolve("/_admin/health"), timeout, Duration.ZERO);
+          probe.getResponseCode();
+          probe.disconnect();
+        } catch (IOException probeFailure) {
+          if (!response.isDone()) {
+            throw probeFailure;
+          }
+        }
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new StagewriteException(
+            ErrorCode.FAILURE, "Interrupted while waiting for coordinator " + endpoint, e);
+      }
+    }
   }
 
   private static byte[] exchangeBodies(HttpURLConnection connection, byte[] body)

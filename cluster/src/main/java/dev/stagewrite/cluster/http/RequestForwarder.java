@@ -4,10 +4,13 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.core.ErrorCode;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
@@ -15,6 +18,8 @@ import io.vertx.ext.web.RoutingContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +32,10 @@ final class RequestForwarder {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestForwarder.class);
   private static final long CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int CONNECTION_LIMIT = 512;
+  private static final long PROBE_INTERVAL_MILLIS = 500;
+
+  /** The longest request timeout of a client. */
+  private static final long SLOW_RESPONSE_TIMEOUT_MILLIS = 60_000;
 
   /** After forwarding has failed for this long, the standby takes over. */
   private static final long FAILURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -36,9 +45,15 @@ final class RequestForwarder {
 
   private final Coordinator coordinator;
   private final HttpClient client;
+
+  /** Has its own connections, since slow requests can occupy all those of {@link #client}. */
+  private final HttpClient probeClient;
+
   private @Nullable Outage outage;
 
   private record Outage(String activeName, long startNanos, long lastFailureNanos) {}
+
+  private record Response(int statusCode, Buffer content) {}
 
   /**
    * All coordinators use TLS or none does. {@code trustedCertificates} is as in {@link
@@ -53,6 +68,8 @@ final class RequestForwarder {
     this.coordinator = coordinator;
     this.client =
         vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(CONNECTION_LIMIT));
+    this.probeClient =
+        vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(CONNECTION_LIMIT));
   }
 
   boolean shouldForward(RoutingContext context) {
@@ -60,37 +77,55 @@ final class RequestForwarder {
         && context.request().getHeader(FORWARDED_HEADER) == null;
   }
 
-  /** Answers with the active coordinator's response, or with 503. */
+  /**
+   * Answers with the active coordinator's response, or with 503. It waits beyond {@code
+   * responseTimeout} while that coordinator answers health probes: a takeover does not accelerate a
+   * response that waits for a catalog or a store.
+   */
   void forwardRequest(
       RoutingContext context, byte[] body, String activeName, Duration responseTimeout) {
-    long startNanos = System.nanoTime();
-    Future.succeededFuture(activeName)
-        .map(
-            name ->
-                new RequestOptions()
-                    .setMethod(context.request().method())
-                    .setHost(name.substring(0, name.lastIndexOf(':')))
-                    .setPort(Integer.parseInt(name.substring(name.lastIndexOf(':') + 1)))
-                    .setURI(context.request().uri())
-                    .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
-                    .setIdleTimeout(responseTimeout.toMillis())
-                    .putHeader("Authorization", context.request().getHeader("Authorization"))
-                    .putHeader("Content-Type", "application/json")
-                    .putHeader(FORWARDED_HEADER, "true"))
-        .compose(client::request)
+    AtomicLong silenceStartNanos = new AtomicLong(System.nanoTime());
+    long idleTimeoutMillis = Math.max(responseTimeout.toMillis(), SLOW_RESPONSE_TIMEOUT_MILLIS);
+    Future<HttpClientRequest> pendingRequest =
+        createOptions(context, activeName, idleTimeoutMillis)
+            .map(
+                options ->
+                    options.setMethod(context.request().method()).setURI(context.request().uri()))
+            .compose(client::request);
+    Promise<Response> outcome = Promise.promise();
+    pendingRequest
         .compose(request -> request.send(Buffer.buffer(body)))
         .compose(
             response ->
-                response
-                    .body()
-                    .onSuccess(
-                        content -> {
-                          endOutage();
-                          NodeServer.sendJsonContent(context, response.statusCode(), content);
-                        }))
+                response.body().map(content -> new Response(response.statusCode(), content)))
+        .onSuccess(outcome::tryComplete)
+        .onFailure(outcome::tryFail);
+    long timerId =
+        context
+            .vertx()
+            .setPeriodic(
+                PROBE_INTERVAL_MILLIS,
+                unused -> {
+                  if (System.nanoTime() - silenceStartNanos.get() < responseTimeout.toNanos()) {
+                    probeHealth(context, activeName)
+                        .onSuccess(health -> silenceStartNanos.set(System.nanoTime()));
+                  } else if (outcome.tryFail(
+                      new TimeoutException(
+                          "No response for " + responseTimeout.toMillis() + " ms"))) {
+                    pendingRequest.onSuccess(HttpClientRequest::reset);
+                  }
+                });
+    outcome
+        .future()
+        .onComplete(result -> context.vertx().cancelTimer(timerId))
+        .onSuccess(
+            response -> {
+              endOutage();
+              NodeServer.sendJsonContent(context, response.statusCode(), response.content());
+            })
         .onFailure(
             failure -> {
-              countFailure(activeName, startNanos, failure);
+              countFailure(activeName, silenceStartNanos.get(), failure);
               NodeServer.sendJson(
                   context,
                   503,
@@ -101,6 +136,29 @@ final class RequestForwarder {
                           + ": "
                           + failure));
             });
+  }
+
+  private Future<Buffer> probeHealth(RoutingContext context, String activeName) {
+    return createOptions(context, activeName, CONNECT_TIMEOUT_MILLIS)
+        .compose(options -> probeClient.request(options.setURI("/_admin/health")))
+        .compose(request -> request.send().compose(HttpClientResponse::body))
+        .onSuccess(health -> endOutage());
+  }
+
+  /** Fails if {@code activeName} is not {@code host:port}. */
+  private static Future<RequestOptions> createOptions(
+      RoutingContext context, String activeName, long idleTimeoutMillis) {
+    return Future.succeededFuture(activeName)
+        .map(
+            name ->
+                new RequestOptions()
+                    .setHost(name.substring(0, name.lastIndexOf(':')))
+                    .setPort(Integer.parseInt(name.substring(name.lastIndexOf(':') + 1)))
+                    .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
+                    .setIdleTimeout(idleTimeoutMillis)
+                    .putHeader("Authorization", context.request().getHeader("Authorization"))
+                    .putHeader("Content-Type", "application/json")
+                    .putHeader(FORWARDED_HEADER, "true"));
   }
 
   private synchronized void endOutage() {

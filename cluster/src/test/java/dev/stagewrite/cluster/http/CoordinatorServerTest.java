@@ -14,9 +14,13 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCertificate;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -25,8 +29,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +133,63 @@ class CoordinatorServerTest {
                 new CoordinatorClient(new ClusterAccess(cluster.getEndpoints(), "wrong", null))
                     .awaitProgress(new JobKey(cluster.getWarehouse(), "job")))
         .hasMessageContaining("STAGEWRITE_TOKEN");
+  }
+
+  @Test
+  void standbyWaitsForSlowResponseOfHealthyCoordinator() {
+    Coordinator active = startSlowCoordinator();
+    cluster.startCoordinator();
+    waitUntil(() -> requestProgressFromStandby() == 200);
+    assertThat(active.isActive()).isTrue();
+  }
+
+  @Test
+  void standbyReplacesCoordinatorThatAnswersNoRequest() throws Exception {
+    Coordinator active = cluster.startCoordinator();
+    Coordinator standby = cluster.startCoordinator();
+    cluster.closePort(active);
+    try (ServerSocket unresponsive = new ServerSocket()) {
+      unresponsive.bind(
+          new InetSocketAddress("127.0.0.1", cluster.getEndpoints().get(0).getPort()));
+      waitUntil(() -> requestProgressFromStandby() == 200);
+      assertThat(standby.isActive()).isTrue();
+    }
+  }
+
+  @Test
+  void explanationSkipsPausedCoordinatorAndWaitsForSlowOne() throws Exception {
+    startSlowCoordinator();
+    try (ServerSocket unresponsive = new ServerSocket()) {
+      unresponsive.bind(new InetSocketAddress("127.0.0.1", 0));
+      cluster.getEndpoints().add(0, URI.create("http://127.0.0.1:" + unresponsive.getLocalPort()));
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> cluster.createClient().explainQuery(cluster.createRequest("result", 1))))
+          .succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  /** Starts a coordinator whose requests for job states of the table {@code result} take 4 s. */
+  private Coordinator startSlowCoordinator() {
+    Location state = cluster.getTable("result").getLayout().getJobState("job");
+    return cluster.startCoordinator(
+        "_cluster",
+        (operation, location) -> {
+          if (location.equals(state)) {
+            Sleeper.SYSTEM.sleep(Duration.ofSeconds(4));
+          }
+        });
+  }
+
+  private int requestProgressFromStandby() {
+    JobKey key = new JobKey(cluster.getWarehouse().resolve("result"), "job");
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.getEndpoints().get(1).resolve("/api/v2/progress"))
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encodeValue(key)))
+            .header("Authorization", "Bearer " + TOKEN)
+            .version(HttpClient.Version.HTTP_1_1)
+            .build();
+    return client.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode();
   }
 
   @Test
