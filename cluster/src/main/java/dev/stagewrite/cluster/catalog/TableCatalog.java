@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,9 +130,25 @@ public final class TableCatalog {
   /** Returns the ids that start with {@code jobIdPrefix} of all jobs opened before this call. */
   public List<String> listJobIds(Location location, String jobIdPrefix) {
     Table table = Table.at(environment, location);
+    // A listing can omit a state that is rewritten during the wait. Its job has a plan or a
+    // snapshot, and the head is read first because expiry can remove that snapshot.
+    Set<String> candidateIds = new TreeSet<>();
+    table.findHead().stream()
+        .flatMap(head -> head.metadata().snapshots().stream())
+        .flatMap(snapshot -> Stream.ofNullable(snapshot.summary()))
+        .flatMap(summary -> Stream.ofNullable(summary.get(TableHead.JOB_ID_PROPERTY)))
+        .forEach(candidateIds::add);
     environment.sleeper().sleep(table.getStore().getListingStaleness(table.getLayout().root()));
-    return new JobInspector(table)
-        .listJobIds().stream().filter(jobId -> jobId.startsWith(jobIdPrefix)).toList();
+    table
+        .getStore()
+        .forEachPage(
+            table.getLayout().getJobsPrefix(),
+            ObjectStore.Depth.CHILDREN,
+            page -> page.prefixes().forEach(prefix -> candidateIds.add(prefix.getName())));
+    Set<String> jobIds = new JobInspector(table).listJobIds();
+    candidateIds.removeAll(jobIds);
+    jobIds.addAll(JobStateMachine.findStates(table, candidateIds).keySet());
+    return jobIds.stream().filter(jobId -> jobId.startsWith(jobIdPrefix)).toList();
   }
 
   private Optional<Location> findLocation(List<String> namespace) {

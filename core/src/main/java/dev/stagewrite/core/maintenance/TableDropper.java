@@ -88,10 +88,12 @@ public final class TableDropper {
       store.putObject(
           layout.getDropMarker(), Payload.of(new byte[0]).withReserveAccess(), WriteCondition.NONE);
       // A job that opened before the marker existed can write until its state is deleted.
+      boolean hasAbortedJob;
       do {
         lister.awaitFreshListings();
-        endJobs();
-      } while (deleteObjects(deleter, unknownLocations));
+        // An abort rewrites a state, which a listing can omit until after the next wait.
+        hasAbortedJob = endJobs();
+      } while (deleteObjects(deleter, unknownLocations) || hasAbortedJob);
       deleteMarker();
     }
     GarbageReport report = deleter.createReport(List.of(), List.of(), List.of());
@@ -146,7 +148,9 @@ public final class TableDropper {
     return jobIds;
   }
 
-  private void endJobs() {
+  /** Returns whether it aborted a job. */
+  private boolean endJobs() {
+    AtomicBoolean hasAbortedJob = new AtomicBoolean();
     table
         .getEnvironment()
         .parallelism()
@@ -160,6 +164,7 @@ public final class TableDropper {
                     .filter(found -> !found.state().hasEnded())
                     .isPresent()) {
                   stateMachine.abortJob("its table was dropped");
+                  hasAbortedJob.set(true);
                 }
               } catch (StagewriteException e) {
                 if (e.getCode().isRetryable()) {
@@ -171,6 +176,7 @@ public final class TableDropper {
                     e.getMessage());
               }
             });
+    return hasAbortedJob.get();
   }
 
   /**

@@ -11,12 +11,15 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +46,36 @@ class TableDropperTest {
         "No Stagewrite table");
     assertThat(fixture.commitJob("first", APPEND, "c").version()).isEqualTo(1);
     assertThat(fixture.readRows()).containsExactly("c");
+  }
+
+  @Test
+  void deletesStateThatItsOwnAbortHidesFromListings() {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.stageJob("open", APPEND, "b");
+    Location state = fixture.table.getLayout().getJobState("open");
+    // Another process rewrites the state during the first wait for the staleness bound.
+    AtomicInteger remainingWaitCount = new AtomicInteger(2);
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation == Operation.GET_STALENESS) {
+            remainingWaitCount.decrementAndGet();
+          } else if (operation == Operation.PUT && location.equals(state)) {
+            remainingWaitCount.set(1);
+          }
+          Object response = request.get();
+          return response instanceof ListPage page && remainingWaitCount.get() > 0
+              ? new ListPage(
+                  page.objects().stream()
+                      .filter(object -> !object.location().equals(state))
+                      .toList(),
+                  page.prefixes().stream()
+                      .filter(prefix -> prefix.relativize(state).isEmpty())
+                      .toList(),
+                  null)
+              : response;
+        };
+    new TableDropper(fixture.table).dropTable(false);
+    assertThat(fixture.listPaths("")).isEmpty();
   }
 
   @Test
