@@ -17,6 +17,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.PartitionSpec;
@@ -110,6 +111,24 @@ class FooterMetricsTest {
                 file, PartitionSpec.builderFor(SCHEMA).hour("scanned_at").build()),
         INVALID_INPUT,
         "scanned_at_hour");
+  }
+
+  @Test
+  void refusesPartitionValueThatDiffersFromProvenOne() {
+    PartitionSpec spec =
+        PartitionSpec.builderFor(SCHEMA).day("scanned_at").identity("note").build();
+    assertThat(FileMetrics.ofParquet(file, spec, Arrays.asList(2, null)))
+        .isEqualTo(FileMetrics.ofParquet(file, spec));
+    assertFailure(
+        () -> FileMetrics.ofParquet(file, spec, Arrays.asList(3, null)),
+        INVALID_INPUT,
+        "scanned_at_day");
+    assertFailure(
+        () -> FileMetrics.ofParquet(file, spec, Arrays.asList(null, null)),
+        INVALID_INPUT,
+        "scanned_at_day");
+    assertFailure(
+        () -> FileMetrics.ofParquet(file, spec, List.of(2, "text")), INVALID_INPUT, "'note'");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Conversions;
 import org.jspecify.annotations.Nullable;
@@ -70,14 +71,29 @@ public record FileMetrics(
 
   /**
    * Reads the metrics of a Parquet file whose statistics cannot show its partition, as for a
-   * bucket.
+   * bucket. Invalid input if they prove another value than one of {@code partitionValues}.
    *
    * @param partitionValues the result of each partition field's transform, in Iceberg's Java form
    */
   public static FileMetrics ofParquet(
       Payload file, PartitionSpec spec, List<? extends @Nullable Object> partitionValues) {
-    return new ParquetMetricsReader(file, spec.schema())
-        .toMetrics(encodePartition(spec, partitionValues));
+    ParquetMetricsReader reader = new ParquetMetricsReader(file, spec.schema());
+    List<@Nullable ByteBuffer> partition = encodePartition(spec, partitionValues);
+    List<@Nullable Object> derivedValues = new ArrayList<>(partitionValues);
+    for (int index = 0; index < partition.size(); index++) {
+      PartitionField field = spec.fields().get(index);
+      Object value = partitionValues.get(index);
+      // Readers fill a missing column with its identity partition's value.
+      if (reader.hasColumn(field.sourceId())) {
+        derivedValues.set(index, reader.derivePartitionValue(field, () -> value));
+      }
+      if (!encodePartition(spec, derivedValues).equals(partition)) {
+        throw StagewriteException.ofInvalidInput(
+            "partitionValues has %s for partition field '%s'; the file's statistics prove %s",
+            value, field.name(), derivedValues.get(index));
+      }
+    }
+    return reader.toMetrics(partition);
   }
 
   /** Returns the metrics of an unpartitioned file without statistics. */

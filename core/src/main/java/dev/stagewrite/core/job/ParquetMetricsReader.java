@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Comparators;
@@ -73,6 +74,19 @@ final class ParquetMetricsReader {
 
   /** Returns the value that the statistics prove for every row, or refuses the file. */
   @Nullable Object derivePartitionValue(PartitionField field) {
+    return derivePartitionValue(
+        field,
+        () -> {
+          throw StagewriteException.ofInvalidInput(
+              "The statistics of column '%s' do not show that all rows of the file have one value of partition field '%s'. Write one file for each partition, or pass the partition values",
+              schema.findColumnName(field.sourceId()), field.name());
+        });
+  }
+
+  /**
+   * Returns the value that the statistics prove for every row, or else that of {@code fallback}.
+   */
+  @Nullable Object derivePartitionValue(PartitionField field, Supplier<@Nullable Object> fallback) {
     FileMetrics.Column column = columns.get(field.sourceId());
     String name = schema.findColumnName(field.sourceId());
     Long nullCount = column == null ? null : column.nullCount();
@@ -95,9 +109,11 @@ final class ParquetMetricsReader {
         return value;
       }
     }
-    throw StagewriteException.ofInvalidInput(
-        "The statistics of column '%s' do not show that all rows of the file have one value of partition field '%s'. Write one file for each partition, or pass the partition values",
-        name, field.name());
+    return fallback.get();
+  }
+
+  boolean hasColumn(int fieldId) {
+    return columns.containsKey(fieldId);
   }
 
   private void readChildren(
