@@ -56,6 +56,10 @@ public record RowChecksum(long rowCount, long hashSum) {
     return new RowChecksum(rowCount + other.rowCount, hashSum + other.hashSum);
   }
 
+  RowChecksum subtractRows(RowChecksum other) {
+    return new RowChecksum(rowCount - other.rowCount, hashSum - other.hashSum);
+  }
+
   public String formatHashSum() {
     return HexFormat.of().toHexDigits(hashSum);
   }

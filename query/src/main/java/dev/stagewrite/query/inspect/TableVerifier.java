@@ -13,6 +13,9 @@ import dev.stagewrite.query.Inspection;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.query.fetch.FetchedInput;
+import dev.stagewrite.query.fetch.InputFetcher;
+import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.inspect.ManifestVerifier.Slice;
 import dev.stagewrite.query.inspect.ManifestVerifier.VerificationSummary;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -132,20 +136,74 @@ public final class TableVerifier {
               expectedRows.rowCount(),
               expectedRows.formatHashSum()));
     }
+    RowChecksum liveRows =
+        areFilesIntact
+                && !snapshot
+                    .summary()
+                    .getOrDefault(SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0")
+                    .equals("0")
+            ? subtractDeletedRows(allRows, table, head, snapshot, problems::add)
+            : allRows;
     summary = summary.mergeSummary(VerificationSummary.ofProblems(problems));
     return new VerificationReport(
         location,
         snapshot.sequenceNumber(),
         slices.stream().mapToLong(slice -> slice.endIndex() - slice.firstIndex()).sum(),
         sizeBytes,
-        allRows.rowCount(),
-        allRows.formatHashSum(),
+        liveRows.rowCount(),
+        liveRows.formatHashSum(),
         expectedRows == null
             ? null
             : new VerificationReport.Rerun(
                 jobId, expectedRows.rowCount(), expectedRows.formatHashSum()),
         summary.problemCount(),
         summary.problems());
+  }
+
+  /** Reads each data file that has delete files with and without them. */
+  private static RowChecksum subtractDeletedRows(
+      RowChecksum allRows,
+      Table table,
+      TableHead head,
+      Snapshot snapshot,
+      Consumer<String> problems) {
+    Path scratchRoot = ScratchDirectory.getDefaultRoot();
+    InputFetcher fetcher = new InputFetcher(table.getEnvironment(), scratchRoot);
+    try (Engine engine = new Engine(scratchRoot, Runtime.getRuntime().availableProcessors())) {
+      PinnedInput input =
+          new IcebergSource(
+                  table.getEnvironment(),
+                  PinnedInput.TABLE_NAME,
+                  table.getLocation(),
+                  head.metadata(),
+                  snapshot)
+              .pinInput(List.of());
+      RowChecksum rows = allRows;
+      for (InputFile file : input.files()) {
+        if (file.deletes() != null) {
+          rows =
+              rows.subtractRows(
+                      computeChecksum(
+                          engine, fetcher, input.withFiles(List.of(file.withDeletes(null)))))
+                  .addRows(computeChecksum(engine, fetcher, input.withFiles(List.of(file))));
+        }
+      }
+      return rows;
+    } catch (StagewriteException e) {
+      FileVerifier.reportDamage(e, problems);
+      return allRows;
+    }
+  }
+
+  private static RowChecksum computeChecksum(
+      Engine engine, InputFetcher fetcher, PinnedInput input) {
+    try (FetchedInput fetched = fetcher.fetchInput(input, input.listColumnNames())) {
+      try {
+        return RowChecksum.compute(engine, fetched.getSelectSql(), input.columns());
+      } catch (StagewriteException e) {
+        throw fetched.explainFailure(e);
+      }
+    }
   }
 
   private List<VerificationSummary> verifyLocally(ManifestVerifier verifier, List<Slice> slices) {

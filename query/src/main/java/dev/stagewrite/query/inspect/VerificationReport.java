@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What reading a table version back found.
  *
- * @param rowCount the rows that were read, which excludes those of damaged files
+ * @param rowCount the rows that were read, which excludes deleted rows and those of damaged files
  * @param rowChecksum the sum of the rows' hashes, in hexadecimal; it does not depend on their order
  * @param rerun null unless the query was run again
  * @param problems the first of the {@code problemCount} differences

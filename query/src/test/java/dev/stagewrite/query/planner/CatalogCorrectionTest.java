@@ -22,6 +22,8 @@ import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.JobRunner;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.query.inspect.TableVerifier;
+import dev.stagewrite.query.inspect.VerificationReport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -156,6 +158,31 @@ class CatalogCorrectionTest {
       QueryRequest distinct =
           QueryRequest.of("distinct", renamed, "SELECT 2 AS id, 0 AS amount", Map.of());
       assertThat(runCheckedJob(distinct.withMode(WriteMode.APPEND)).rowCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void verificationAppliesDeleteFiles() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Table table = createTable(catalog);
+      String rows = "SELECT range AS id, 0 AS amount FROM range(4)";
+      runJob(QueryRequest.of("first", LOCATION, rows, Map.of()).withMode(WriteMode.APPEND));
+      deleteByEquality(table, 1);
+      long version =
+          runJob(QueryRequest.of("second", LOCATION, rows, Map.of()).withMode(WriteMode.APPEND))
+              .version();
+      runJob(QueryRequest.ofCompaction("compact", LOCATION));
+      TableVerifier verifier = new TableVerifier(environment);
+
+      VerificationReport report = verifier.verifyTable(LOCATION, version, true).requireValid();
+      assertThat(report.rowCount()).isEqualTo(7);
+      assertThat(report.rowChecksum())
+          .isEqualTo(verifier.verifyTable(LOCATION, null, false).rowChecksum());
+      Files.delete(directory.resolve("delete-1.parquet"));
+      assertThat(verifier.verifyTable(LOCATION, version, false).problems())
+          .singleElement()
+          .asString()
+          .contains("delete-1.parquet");
     }
   }
 
