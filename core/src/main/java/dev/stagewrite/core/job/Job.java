@@ -371,8 +371,14 @@ public final class Job {
     for (StagedFile file : fragment.files()) {
       if (!layout.isFileOfBatch(file.location(), fragment.batchIndex())) {
         throw StagewriteException.ofInvalidInput(
-            "File %s does not belong to batch %d of job '%s' in table %s",
-            file.location(), fragment.batchIndex(), id, table.getLocation());
+            "File %s does not belong to batch %d of job '%s' in table %s%s",
+            file.location(),
+            fragment.batchIndex(),
+            id,
+            table.getLocation(),
+            table.isInCatalog()
+                ? ". The table's location may have changed. " + RESTART_ADVICE
+                : "");
       }
     }
     if (fragment.stageGeneration() != layout.generation()) {

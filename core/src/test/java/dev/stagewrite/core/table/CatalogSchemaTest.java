@@ -119,6 +119,33 @@ class CatalogSchemaTest {
         .containsOnly("1000:region", "1001:region_1001");
   }
 
+  @Test
+  void advisesRestartOfJobStagedBeforeLocationChange() {
+    fixture.commitJob("base", APPEND, "a");
+    fixture.stageJob("job", APPEND, "b");
+    engine.changeTable(
+        table -> table.updateLocation().setLocation(table.location() + "-moved").commit());
+    Table table = fixture.openHandle(TestTable.NO_FAULT);
+    assertFailure(
+        () -> new Committer(Job.load(table, "job")).commitJob(),
+        ErrorCode.INVALID_INPUT,
+        "--restart");
+
+    Job restarted =
+        new JobOpener(table)
+            .restartJob(
+                "job",
+                Map.of(),
+                head ->
+                    JobDefinition.of(
+                        APPEND,
+                        SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
+                        1))
+            .job();
+    TestTable.stageBatch(restarted, 0, "b");
+    assertThat(new Committer(restarted).commitJob().version()).isEqualTo(2);
+  }
+
   private Job commitEmptyJob(WriteMode mode, Schema columns, String... partitionBy) {
     Job job =
         new JobOpener(fixture.table)
