@@ -9,3 +9,5 @@
   it. They keep and report a valid one that names no manifest list of Stagewrite's (`ForeignMetadata`).
 - **Cost:** One GET for each metadata file that `drop`, or `gc` of a whole table, deletes.
 - **Test:** `ForeignTableTest`.
+
+The first form of this fix made `drop` repeat for ever, because a kept file counted as found. `ForeignTableTest` hung on it in a full test run.

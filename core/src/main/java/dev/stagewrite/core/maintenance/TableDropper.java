@@ -197,13 +197,16 @@ public final class TableDropper {
                   .matcher(layout.root().relativize(object.location()).orElse(""))
                   .matches()) {
                 ownObjects.add(object);
-                hasFoundObject.set(true);
               } else if (!object.location().equals(layout.getPointer())) {
                 unknownLocations.add(object.location());
               }
             }
-            deleter.deleteObjects(
-                ForeignMetadata.excludeFiles(table, ownObjects, unknownLocations));
+            List<ObjectInfo> deletedObjects =
+                ForeignMetadata.excludeFiles(table, ownObjects, unknownLocations);
+            if (!deletedObjects.isEmpty()) {
+              hasFoundObject.set(true);
+            }
+            deleter.deleteObjects(deletedObjects);
           });
       table
           .getEnvironment()
