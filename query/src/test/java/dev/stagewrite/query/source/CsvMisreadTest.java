@@ -151,21 +151,14 @@ class CsvMisreadTest extends InputTestBase {
   }
 
   @Test
-  void refusesExactTotalOfTwoLongAmounts() {
-    for (String rows :
-        List.of(
-            "a,1234.56\nb,789.01\nc,2023.57",
-            "a,1234.56\nb,-789.01\nc,445.55",
-            "a,-120.56\nb,-120.56\nc,-241.12")) {
-      assertInvalid(() -> readRows("k,v\n" + rows), "total of column 'v'", "t.totals=data");
-    }
-  }
-
-  @Test
   void readsThreeAmountsThatResembleATotal() {
     for (String rows :
         List.of(
             "a,199.99\nb,399.98\nc,599.97",
+            "a,1.60934\nb,3.21869\nc,4.82803",
+            "a,129.99\nb,129.99\nc,259.98",
+            "a,129.99\nb,0\nc,129.99\nd,259.98\ne,0",
+            "a,259.98\nb,389.97\nc,649.95",
             "a,49.99\nb,99.99\nc,149.99",
             "a,1\nb,12345\nc,12346",
             "a,12500\nb,37600\nc,50100",
@@ -203,6 +196,27 @@ class CsvMisreadTest extends InputTestBase {
             "a,x,10\nb,x,30\nMax,x,30\nTotal,x,40")) {
       assertInvalid(() -> readRows("k,note,v\n" + rows), "total of column 'v'");
     }
+  }
+
+  @Test
+  void refusesTotalBelowAverageRating() {
+    for (String rows :
+        List.of(
+            "a,Good,120\nb,Average,55\nc,Poor,60\nAverage,,78.33\nTotal,,235",
+            "a,Good,120\nb,Poor,60\nc,Average,55\n2027,Average,78\n2027,Total,235",
+            "a,Good,100\nb,Poor,50\nc,Average,75\nd,Good,15\nAverage,,60\nTotal,,240",
+            "a,Good,120\nb,Average,55\nc,Poor,60\nAverage,,78.33\n,,235",
+            "a,Good,120\nb,Average,55\nc,Poor,60\n,,235\nMin,,55\nMax,,120",
+            "a,x,1\nb,x,2\nc,x,5\n,x,8\n2027,Average,3",
+            "a,x,1\nb,x,2\nc,x,5\n2027,Average,3\n,x,8")) {
+      assertInvalid(() -> readRows("k,note,v\n" + rows), "total of column 'v'");
+    }
+  }
+
+  @Test
+  void readsCoincidentalSumAboveAverageRatings() {
+    assertThat(readRows("k,note,v\na,Good,100\nb,Poor,125\nc,Good,150\nd,Good,375\ne,Average,20"))
+        .hasSize(5);
   }
 
   @Test

@@ -31,20 +31,23 @@ final class CsvTotalDetector {
   /** Statistics that are also names, units and codes. */
   private static final Pattern ABBREVIATION_PATTERN = Pattern.compile("(?i)min|max|std");
 
-  /** Words that name a statistic in any cell, and are no unit or code. */
+  /** Names a statistic in any cell. */
+  private static final Pattern MEDIAN_PATTERN = Pattern.compile("(?i)median[.:]?");
+
+  /** Statistics that are also ratings, but no unit or code. */
   private static final Pattern AVERAGE_PATTERN =
-      Pattern.compile("(?iu)(average|mean|median|mittelwert|durchschnitt|moyenne|promedio)[.:]?");
+      Pattern.compile("(?iu)(average|mean|mittelwert|durchschnitt|moyenne|promedio)[.:]?");
 
   /** Bounds the memory of {@link #amounts}. */
   private static final int MAXIMUM_AMOUNT_COUNT = 1000;
+
+  /** Bounds the size of {@link #totalsBeforeStatistics}. */
+  private static final int MAXIMUM_STATISTIC_ROW_COUNT = 10;
 
   private static final BigDecimal MAXIMUM_RELATIVE_ERROR = new BigDecimal("0.02");
 
   /** Without a label or an empty cell, a sum of fewer addends or digits is a coincidence. */
   private static final int MINIMUM_EVIDENCE_COUNT = 3;
-
-  /** With this many significant digits, an exact sum of two addends is no coincidence either. */
-  private static final int MINIMUM_PAIR_SUM_PRECISION = 5;
 
   private final String columnName;
   private final CsvOptions options;
@@ -68,9 +71,15 @@ final class CsvTotalDetector {
   /** The sum without any row that has the name of a statistic, confirmed or not. */
   private Sum totalWithoutStatisticWords = Sum.EMPTY;
 
+  /**
+   * The sum above each of the latest consecutive rows that have the name of a statistic. The data
+   * may end at any of them.
+   */
+  private final Deque<Sum> totalsBeforeStatistics = new ArrayDeque<>();
+
   private CsvStatistics statistics = CsvStatistics.EMPTY;
 
-  /** Whether a row of kind {@link RowKind#POSSIBLE_STATISTIC} was data. */
+  /** Whether a row of kind {@link RowKind#POSSIBLE_STATISTIC}, other than a rating, was data. */
   private boolean hasStatisticWordInData;
 
   /** The latest amounts, oldest first. */
@@ -86,7 +95,8 @@ final class CsvTotalDetector {
     POSSIBLE_STATISTIC
   }
 
-  private record Candidate(CsvRow row, BigDecimal amount, CsvStatistics precedingStatistics) {}
+  private record Candidate(
+      CsvRow row, BigDecimal amount, CsvStatistics precedingStatistics, boolean lacksKey) {}
 
   /** {@code unitSum} is the sum of the units of the last digits of the addends. */
   private record Sum(BigDecimal value, BigDecimal unitSum, BigDecimal maximum, long addendCount) {
@@ -95,15 +105,6 @@ final class CsvTotalDetector {
     Sum addAmount(BigDecimal amount) {
       return new Sum(
           value.add(amount), unitSum.add(amount.ulp()), maximum.max(amount.abs()), addendCount + 1);
-    }
-
-    /** Excludes a counter's small step, and multiples such as 199.99, 399.98 and 599.97. */
-    boolean isDistinctivePair() {
-      BigDecimal smaller = value.abs().subtract(maximum);
-      return addendCount == 2
-          && value.stripTrailingZeros().precision() >= MINIMUM_PAIR_SUM_PRECISION
-          && smaller.stripTrailingZeros().precision() >= MINIMUM_EVIDENCE_COUNT
-          && smaller.add(smaller).compareTo(maximum) != 0;
     }
 
     /** Allows for the rounding of the addends and of {@code amount}. */
@@ -130,7 +131,7 @@ final class CsvTotalDetector {
     String key = row.cells().stream().filter(cell -> !cell.isEmpty()).findFirst().orElseThrow();
     return (STATISTIC_PATTERN.matcher(key).matches()
                 && !ABBREVIATION_PATTERN.matcher(key).matches())
-            || row.hasMatchingCell(AVERAGE_PATTERN)
+            || row.hasMatchingCell(MEDIAN_PATTERN)
         ? RowKind.STATISTIC
         : RowKind.POSSIBLE_STATISTIC;
   }
@@ -149,23 +150,31 @@ final class CsvTotalDetector {
     if (isLabelled
         && (Stream.of(total, subtotal, totalAfterFirst, totalWithoutStatistics)
                 .anyMatch(sum -> sum.approximatesAmount(amount))
-            || (totalWithoutStatisticWords.addendCount() > 1
-                && totalWithoutStatisticWords.approximatesAmount(amount)))) {
+            || Stream.concat(Stream.of(totalWithoutStatisticWords), totalsBeforeStatistics.stream())
+                .anyMatch(sum -> sum.addendCount() > 1 && sum.approximatesAmount(amount)))) {
       throw createException(row);
     }
     if (kind == RowKind.DATA || isLabelled) {
       totalWithoutStatisticWords = totalWithoutStatisticWords.addAmount(amount);
     }
+    boolean mayBeAverage =
+        kind == RowKind.POSSIBLE_STATISTIC && row.hasMatchingCell(AVERAGE_PATTERN);
     boolean isStatistic =
-        kind == RowKind.STATISTIC || (kind == RowKind.POSSIBLE_STATISTIC && isStatistic(amount));
-    hasStatisticWordInData |= kind == RowKind.POSSIBLE_STATISTIC && !isStatistic;
+        kind == RowKind.STATISTIC
+            || (kind == RowKind.POSSIBLE_STATISTIC && isStatistic(amount))
+            || (mayBeAverage && trailingCandidate != null && trailingCandidate.lacksKey());
+    hasStatisticWordInData |= kind == RowKind.POSSIBLE_STATISTIC && !isStatistic && !mayBeAverage;
     int emptyCellCount = row.countEmptyCells();
     boolean isGenericKey = GENERIC_KEY_PATTERN.matcher(row.cells().get(0)).matches();
     boolean lacksKey = emptyCellCount > maximumEmptyCellCount || (isGenericKey && !hasGenericKey);
     if (isUnlabelledTotal(total, amount, lacksKey)
         || isUnlabelledTotal(totalAfterFirst, amount, lacksKey)
-        || isUnlabelledTotal(totalWithoutStatistics, amount, lacksKey)) {
-      trailingCandidate = new Candidate(row, amount, statistics);
+        || isUnlabelledTotal(totalWithoutStatistics, amount, lacksKey)
+        || (lacksKey
+            && kind == RowKind.DATA
+            && totalsBeforeStatistics.stream()
+                .anyMatch(sum -> isUnlabelledTotal(sum, amount, lacksKey)))) {
+      trailingCandidate = new Candidate(row, amount, statistics, lacksKey);
     } else if (!isStatistic) {
       trailingCandidate = null;
     }
@@ -181,9 +190,17 @@ final class CsvTotalDetector {
     if (leadingCandidate != null) {
       totalAfterFirst = totalAfterFirst.addAmount(amount);
     } else if (isLabelled && total.addendCount() == 0) {
-      leadingCandidate = new Candidate(row, amount, CsvStatistics.EMPTY);
+      leadingCandidate = new Candidate(row, amount, CsvStatistics.EMPTY, lacksKey);
     }
     maximumEmptyCellCount = Math.max(maximumEmptyCellCount, emptyCellCount);
+    if (kind == RowKind.DATA || isLabelled) {
+      totalsBeforeStatistics.clear();
+    } else {
+      totalsBeforeStatistics.addLast(total);
+      if (totalsBeforeStatistics.size() > MAXIMUM_STATISTIC_ROW_COUNT) {
+        totalsBeforeStatistics.removeFirst();
+      }
+    }
     total = total.addAmount(amount);
     subtotal = isLabelled ? Sum.EMPTY : subtotal.addAmount(amount);
   }
@@ -208,7 +225,6 @@ final class CsvTotalDetector {
             && sum.approximatesAmount(amount);
     return (isExactSum || isRoundedSum)
         && ((lacksKey && sum.addendCount() > 1)
-            || (isExactSum && sum.isDistinctivePair())
             || Math.min(sum.addendCount(), amount.stripTrailingZeros().precision())
                 >= MINIMUM_EVIDENCE_COUNT);
   }
