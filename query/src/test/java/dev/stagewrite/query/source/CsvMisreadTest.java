@@ -235,4 +235,34 @@ class CsvMisreadTest extends InputTestBase {
         .hasSize(3)
         .containsOnly("2027-01-13 14:30:00+05:30");
   }
+
+  @Test
+  void keepsTimeRangesAsText() {
+    assertThat(readRows("id,v\n1,13.01.2027 08:00-10:00\n2,14.01.2027 09:00-17:00\n"))
+        .containsExactly("1|13.01.2027 08:00-10:00", "2|14.01.2027 09:00-17:00");
+  }
+
+  @Test
+  void refusesOffsetThatMayEndATimeRange() {
+    for (String cell :
+        List.of("13.01.2027 08:00-12:00", "2027-01-13 22:00-06:00", "1/13/2027 8:00-10")) {
+      assertInvalid(() -> readRows("id,v\n1," + cell), cell, "t.type.v=VARCHAR", "TIMESTAMPTZ");
+    }
+    assertInvalid(() -> readRows("id,v\n1,2027-01-13T08:00-16:00"), "t.type.v=VARCHAR");
+    assertThat(readDeclared("TIMESTAMPTZ", "2027-01-13 08:00-10:00"))
+        .containsExactly("2027-01-13 23:30:00+05:30");
+  }
+
+  @Test
+  void readsUnambiguousOffsets() {
+    for (String cells :
+        List.of(
+            "2027-01-13T08:00-10:00",
+            "2027-01-13 06:00:00-12:00",
+            "2027-01-13 08:00 -10:00",
+            "2027-01-13 08:00-1000",
+            "2027-01-13 08:00-10:00\n2027-01-14 08:00+14:00")) {
+      assertThat(readRows("v\n" + cells)).containsOnly("2027-01-13 23:30:00+05:30");
+    }
+  }
 }

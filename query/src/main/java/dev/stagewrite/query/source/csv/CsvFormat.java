@@ -26,6 +26,13 @@ enum CsvFormat {
   private static final Pattern UNUSED_NUMBER_CHARACTER = Pattern.compile("[^-+0-9eE.]");
   private static final Pattern SCALED_ZERO_PATTERN = Pattern.compile("0E-([7-9]|[123]\\d)");
 
+  /** The offsets of time zones range from -12:00 to +14:00. */
+  private static final Pattern OFFSET_PATTERN =
+      Pattern.compile("([-+](0\\d|1[01])|\\+1[23])(:?[0-5]\\d)?|(-12|\\+14)(:?00)?");
+
+  /** Before this year, local mean times had other offsets, such as -15:56 in Manila. */
+  private static final int FIRST_STANDARD_OFFSET_YEAR = 1900;
+
   /** Holds any double in plain notation, and bounds the cost of parsing a number. */
   private static final int MAXIMUM_VALUE_LENGTH = 1100;
 
@@ -89,7 +96,7 @@ enum CsvFormat {
         case BOOLEAN -> new Value("BOOLEAN", text);
         case POINT -> parseNumber(text, match);
         case COMMA -> parseNumber(text.replace(".", "").replace(',', '.'), match);
-        case YMD, DMY, MDY -> parseDate(match);
+        case YMD, DMY, MDY -> parseDate(match, hasDeclaredType);
         case TIME -> new Value("TIME", parseTime(match));
       };
     } catch (DateTimeException e) {
@@ -108,7 +115,7 @@ enum CsvFormat {
         (number.startsWith("-") ? "-" : "") + new BigDecimal(number).abs().toPlainString());
   }
 
-  private static Value parseDate(Matcher match) {
+  private static Value parseDate(Matcher match, boolean hasDeclaredType) {
     int year = Integer.parseInt(match.group("year"));
     if (match.group("year").length() == 2) {
       year += year <= LAST_TWO_DIGIT_YEAR ? 2000 : 1900;
@@ -119,6 +126,12 @@ enum CsvFormat {
       return new Value("DATE", date.toString());
     }
     String zone = Objects.toString(match.group("zone"), "").replaceAll("(?i)Z|UTC", "+00");
+    if (!zone.isEmpty()
+        && !hasDeclaredType
+        && year >= FIRST_STANDARD_OFFSET_YEAR
+        && !OFFSET_PATTERN.matcher(zone).matches()) {
+      throw new DateTimeException("No time zone has the offset " + zone);
+    }
     return new Value(
         zone.isEmpty() ? "TIMESTAMP" : "TIMESTAMPTZ", date + " " + parseTime(match) + zone);
   }

@@ -25,6 +25,10 @@ final class CsvFormatDetector {
 
   private static final Pattern DOTTED_CODE_PATTERN = Pattern.compile("\\d{1,3}(\\.\\d{3}){2,12}");
 
+  /** A date with a range such as 08:00-10:00, whose end also parses as a UTC offset. */
+  private static final Pattern TIME_RANGE_PATTERN =
+      Pattern.compile("[^:]{6,20} \\d\\d?:\\d\\d-\\d\\d(:\\d\\d)?");
+
   private final CsvOptions options;
   private final boolean hasDeclaredType;
   private final Set<CsvFormat> formats = EnumSet.allOf(CsvFormat.class);
@@ -32,6 +36,10 @@ final class CsvFormatDetector {
   private @Nullable String unsupportedValue;
   private boolean hasCell;
   private boolean hasText;
+  private boolean hasOnlyTimeRanges = true;
+
+  /** The latest cell, as long as all cells may be time ranges. */
+  private @Nullable String timeRange;
 
   /** A cell such as 192.168.100.101, as long as no other cell shows that its dots group digits. */
   private @Nullable String dottedCode;
@@ -64,6 +72,8 @@ final class CsvFormatDetector {
       return;
     }
     trackDottedCodes(text, delimiter);
+    hasOnlyTimeRanges = hasOnlyTimeRanges && TIME_RANGE_PATTERN.matcher(text).matches();
+    timeRange = hasOnlyTimeRanges ? text : null;
     Set<CsvFormat.Value> values = new HashSet<>();
     for (CsvFormat format : List.copyOf(formats)) {
       CsvFormat.Value value = format.parseValue(text, hasDeclaredType);
@@ -78,7 +88,7 @@ final class CsvFormatDetector {
       ambiguousValue = text;
     } else if (values.isEmpty()) {
       unsupportedValue = unsupportedValue == null ? text : unsupportedValue;
-      hasText = !isValue(text);
+      hasText = hasOnlyTimeRanges || !isValue(text);
     }
   }
 
@@ -136,6 +146,11 @@ final class CsvFormatDetector {
 
   /** Returns a value with its two readings, and the option that chooses one. */
   Optional<String> findAmbiguity() {
+    if (timeRange != null && !hasText && !hasDeclaredType) {
+      return Optional.of(
+          "'%s' may be a time range or a time with a UTC offset. For an offset, declare the type TIMESTAMPTZ"
+              .formatted(timeRange));
+    }
     if (mayHaveDottedCodes() && !isCommaDelimited) {
       return Optional.of(
           "'%s' may be a code or a number. For a number, pass %s"
