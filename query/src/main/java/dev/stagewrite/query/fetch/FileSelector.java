@@ -60,6 +60,8 @@ final class FileSelector {
     if (rowGroupIndexes.isEmpty()) {
       return Optional.empty();
     }
+    List<RowGroup> rowGroups =
+        rowGroupIndexes.stream().map(footer.getMetadata().getRow_groups()::get).toList();
     List<FileSelection.CopiedField> fields = new ArrayList<>();
     List<GeneratedColumn> generatedColumns = new ArrayList<>();
     conversions
@@ -71,7 +73,7 @@ final class FileSelector {
                 fields.add(
                     conversions.addField(
                         name,
-                        adaptField(file, field),
+                        adaptField(file, field, rowGroups),
                         input.getDefault(name),
                         isTruncated(name, field)));
               } else {
@@ -154,12 +156,12 @@ final class FileSelector {
         });
   }
 
-  private ParquetField adaptField(InputFile file, ParquetField field) {
+  private ParquetField adaptField(InputFile file, ParquetField field, List<RowGroup> rowGroups) {
     FieldNode node =
         input.fieldMapping() == null
             ? field.node()
             : field.node().renameDescendants(input.fieldMapping()::getNestedName);
-    Optional<String> problem = node.findProblem();
+    Optional<String> problem = node.findProblem().or(() -> field.findEncodingProblem(rowGroups));
     if (problem.isPresent()) {
       throw StagewriteException.ofInvalidInput(
           "Column '%s' of %s %s", field.getName(), file.location(), problem.get());

@@ -4,9 +4,13 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Type;
 
 /**
  * A top-level column of a Parquet file.
@@ -16,6 +20,21 @@ import org.apache.parquet.format.RowGroup;
 public record ParquetField(FieldNode node, int firstLeafIndex, int leafCount) {
   public String getName() {
     return node.name();
+  }
+
+  /** Returns why no reader can decode one of its chunks in {@code rowGroups}, at any depth. */
+  public Optional<String> findEncodingProblem(List<RowGroup> rowGroups) {
+    for (RowGroup rowGroup : rowGroups) {
+      for (int index = 0; index < leafCount && rowGroup.getNum_rows() > 0; index++) {
+        ColumnMetaData chunk = rowGroup.getColumns().get(firstLeafIndex + index).getMeta_data();
+        if (chunk.getType() == Type.FIXED_LEN_BYTE_ARRAY
+            && chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)) {
+          return Optional.of(
+              "has the encoding BYTE_STREAM_SPLIT, which is not supported for the physical type FIXED_LEN_BYTE_ARRAY. Write the column with another encoding");
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns whether the statistics show a time with digits below a microsecond, at any depth. */

@@ -13,6 +13,7 @@ import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.parquet.FieldNode;
 import dev.stagewrite.query.parquet.FooterCache;
+import dev.stagewrite.query.parquet.ParquetField;
 import dev.stagewrite.query.parquet.ParquetFooter;
 import dev.stagewrite.query.parquet.WriterMetadata;
 import dev.stagewrite.query.predicate.InputFilter;
@@ -55,6 +56,9 @@ public final class ParquetSource implements InputSource {
 
   /** The folded names of the columns with a bound that is not a whole microsecond. */
   private final Set<String> submicrosecondNames = ConcurrentHashMap.newKeySet();
+
+  /** By folded column name, why a file's encoding of that column cannot be read. */
+  private final Map<String, String> encodingProblems = new ConcurrentHashMap<>();
 
   private final String name;
   private final List<DescribedFile> files;
@@ -106,6 +110,12 @@ public final class ParquetSource implements InputSource {
     schema =
         new MergedSchema(
             name, listStoredColumns(allFiles), options.keepsNanoseconds(), submicrosecondNames);
+    for (Column column : schema.getColumns()) {
+      String problem = encodingProblems.get(SqlTypes.foldName(column.name()));
+      if (problem != null) {
+        schema.addProblem(column.name(), problem);
+      }
+    }
     addDirectoryColumns(options);
   }
 
@@ -161,6 +171,15 @@ public final class ParquetSource implements InputSource {
       footer.getFields().stream()
           .filter(field -> field.hasSubmicrosecondBound(footer.getMetadata().getRow_groups()))
           .forEach(field -> submicrosecondNames.add(SqlTypes.foldName(field.getName())));
+      for (ParquetField field : footer.getFields()) {
+        field
+            .findEncodingProblem(footer.getMetadata().getRow_groups())
+            .ifPresent(
+                problem ->
+                    encodingProblems.putIfAbsent(
+                        SqlTypes.foldName(field.getName()),
+                        "in " + file.location() + " " + problem));
+      }
       return summarizeFooter(file, footer, schemas);
     }
   }

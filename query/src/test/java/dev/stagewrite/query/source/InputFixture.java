@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.example.data.Group;
@@ -90,10 +91,20 @@ final class InputFixture implements AutoCloseable {
   /** Writes a file with parquet-java, with one row for each of {@code rowWriters}. */
   Path writeGroups(String name, String fields, List<Consumer<Group>> rowWriters)
       throws IOException {
+    return writeGroups(name, fields, rowWriters, UnaryOperator.identity());
+  }
+
+  Path writeGroups(
+      String name,
+      String fields,
+      List<Consumer<Group>> rowWriters,
+      UnaryOperator<ExampleParquetWriter.Builder> configurer)
+      throws IOException {
     MessageType schema = MessageTypeParser.parseMessageType("message row {" + fields + "}");
     Path path = writeFile(name, new byte[0]);
     try (ParquetWriter<Group> writer =
-        ExampleParquetWriter.builder(new LocalOutputFile(path))
+        configurer
+            .apply(ExampleParquetWriter.builder(new LocalOutputFile(path)))
             .withConf(new Configuration(false))
             .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
             .withType(schema)

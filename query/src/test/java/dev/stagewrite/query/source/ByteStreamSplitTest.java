@@ -1,0 +1,70 @@
+package dev.stagewrite.query.source;
+
+import static dev.stagewrite.query.source.InputFixture.assertInvalid;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** BYTE_STREAM_SPLIT is read for numbers, and refused for fixed-length byte arrays. */
+class ByteStreamSplitTest extends InputTestBase {
+  private InputSource createInput() throws IOException {
+    fixture.writeGroups(
+        "split.parquet",
+        """
+        required int64 id;
+        required double weight;
+        required fixed_len_byte_array(2) tax (DECIMAL(4,2));
+        required fixed_len_byte_array(2) Price (DECIMAL(4,2));
+        required group item { required int32 quantity; required fixed_len_byte_array(2) code; }
+        """,
+        List.of(
+            row ->
+                row.append("id", -7L)
+                    .append("weight", 1.5)
+                    .append("tax", "\0\1")
+                    .append("Price", "\1\2")
+                    .addGroup("item")
+                    .append("quantity", 3)
+                    .append("code", "ab")),
+        builder -> {
+          List.of("id", "weight", "Price", "item.code")
+              .forEach(path -> builder.withByteStreamSplitEncoding(path, true));
+          return builder.withDictionaryEncoding(false);
+        });
+    return fixture.openInput("split.parquet");
+  }
+
+  @Test
+  void refusesFixedLengthColumnAtSubmit() throws IOException {
+    InputSource source = createInput();
+    for (String name : List.of("Price", "item")) {
+      assertInvalid(
+          () -> source.checkColumns(Set.of(name)),
+          "'" + name + "'",
+          "BYTE_STREAM_SPLIT",
+          "split.parquet");
+    }
+  }
+
+  @Test
+  void refusesFixedLengthColumnAtFetch() throws IOException {
+    InputSource source = createInput();
+    assertInvalid(
+        () -> fixture.readRows(source.pinInput(List.of()), Set.of("Price"), "FROM t"),
+        "'Price'",
+        "BYTE_STREAM_SPLIT",
+        "split.parquet");
+  }
+
+  @Test
+  void readsOtherColumns() throws IOException {
+    InputSource source = createInput();
+    Set<String> names = Set.of("id", "weight", "tax");
+    source.checkColumns(names);
+    assertThat(fixture.readRows(source.pinInput(List.of()), names, "SELECT id, weight, tax FROM t"))
+        .containsExactly("-7|1.5|0.01");
+  }
+}
