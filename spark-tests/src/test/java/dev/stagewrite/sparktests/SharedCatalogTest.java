@@ -121,6 +121,10 @@ final class SharedCatalogTest {
     assertRows(correctedRows);
     spark.sql("DELETE FROM billing.invoices WHERE id = 501");
     runCommand("delete", TABLE_OPTION, "--where=id = 502");
+    assertThat(spark.table("billing.invoices.delete_files").count()).isPositive();
+    Command verification = startCommand("verify", TABLE_OPTION, "--output=json");
+    verification.awaitSuccess();
+    assertThat(verification.logFile()).content().containsPattern("\"rowCount\" ?: ?899,");
     runCommand("compact", TABLE_OPTION);
     runCommand("gc", TABLE_OPTION);
     assertRows(correctedRows + " AND id NOT IN (501, 502)");
