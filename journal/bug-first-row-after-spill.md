@@ -10,6 +10,8 @@ Such last states stay in memory, and are merged before the exported ones. With l
 **Fix.** `AggregateOrderGuard` turns a grouped `any_value` into `arg_min` by the row's number, also in the planner's merge phase, and sorts a `DISTINCT ON`
 without `ORDER BY` by that number. It leaves one that selects only its keys, or reads a join or an aggregate.
 
+That [needed too much memory](bug-wide-first-row-exceeds-memory.md), and was replaced.
+
 **Not affected.** `lttb`, `variant_group_array` and `variant_group_object` keep every value in the arena, so a state with a value is never left behind.
 The first two were right in plain DuckDB on the data that broke `any_value`. The third ran out of memory there, so only its code was read.
 

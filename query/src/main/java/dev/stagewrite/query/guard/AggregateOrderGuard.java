@@ -22,12 +22,13 @@ import java.util.regex.Pattern;
  * in order.
  */
 public final class AggregateOrderGuard {
-  private static final String SELECTING_FUNCTIONS = "first|arbitrary|any_value|last";
-  private static final String NUMBERED_FUNCTIONS = SELECTING_FUNCTIONS + "|list|array_agg";
+  private static final String FIRST_FUNCTIONS = "first|arbitrary|any_value";
+  private static final String SELECTING_FUNCTIONS = FIRST_FUNCTIONS + "|last";
+  private static final String NUMBERED_FUNCTIONS = "last|list|array_agg";
   private static final String STRING_FUNCTIONS = "string_agg|group_concat|listagg";
-  private static final String CONCATENATING_FUNCTIONS =
-      STRING_FUNCTIONS + "|json_group_(array|object)";
-  private static final String FUNCTIONS = NUMBERED_FUNCTIONS + "|" + CONCATENATING_FUNCTIONS;
+  private static final String ARENA_FUNCTIONS =
+      FIRST_FUNCTIONS + "|" + STRING_FUNCTIONS + "|json_group_(array|object)";
+  private static final String FUNCTIONS = NUMBERED_FUNCTIONS + "|" + ARENA_FUNCTIONS;
   private static final Pattern CALL_PATTERN =
       Pattern.compile("(?i)\\b(" + FUNCTIONS + ")\"?\\s*(\\(|/\\*|--)");
   private static final Pattern DISTINCT_ON_PATTERN =
@@ -73,9 +74,9 @@ public final class AggregateOrderGuard {
     List<ObjectNode> groupedSelects =
         listNodes(query).stream().filter(AggregateOrderGuard::isGrouped).toList();
     groupedSelects.forEach(select -> calls.addAll(listCalls(select, NUMBERED_FUNCTIONS)));
-    List<ObjectNode> concatenatingSelects =
+    List<ObjectNode> arenaSelects =
         groupedSelects.stream()
-            .filter(select -> !listCalls(select, CONCATENATING_FUNCTIONS).isEmpty())
+            .filter(select -> !listCalls(select, ARENA_FUNCTIONS).isEmpty())
             .toList();
     TreeEditor trees = new TreeEditor(engine);
     listNodes(query).stream()
@@ -83,26 +84,44 @@ public final class AggregateOrderGuard {
         .forEach(pivot -> calls.addAll(preparePivotCalls(trees, pivot.path("aggregates"))));
     List<ObjectNode> distinctSelects =
         listNodes(query).stream().filter(AggregateOrderGuard::selectsFirstRows).toList();
-    if (calls.isEmpty() && concatenatingSelects.isEmpty() && distinctSelects.isEmpty()) {
+    if (calls.isEmpty() && arenaSelects.isEmpty() && distinctSelects.isEmpty()) {
       return sql;
     }
     trees.keepColumnNames(query, calls);
     ChainedCalls.rewriteQuery(trees, query);
     listNodes(query).stream().filter(calls::contains).forEach(call -> rewriteCall(trees, call));
-    for (ObjectNode select : concatenatingSelects) {
+    for (ObjectNode select : arenaSelects) {
       select.set(
           "having",
           select.hasNonNull("having")
               ? trees.createExpression("$1 AND " + ARENA_CONDITION, select.get("having"))
               : trees.createExpression(ARENA_CONDITION));
     }
-    for (ObjectNode select : distinctSelects) {
-      select
-          .withArray("/modifiers")
-          .insert(1, trees.createQuery("SELECT 1 ORDER BY " + ROW_NUMBER).at("/modifiers/0"));
-    }
+    distinctSelects.forEach(select -> addArenaColumn(trees, select));
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
     return trees.formatQuery(query) + "\n";
+  }
+
+  /** As {@link #ARENA_CONDITION}, for DISTINCT ON, which has no HAVING. */
+  private static void addArenaColumn(TreeEditor trees, ObjectNode select) {
+    select
+        .withArray("/select_list")
+        .add(trees.createExpression("'stagewrite_arena' AS stagewrite_arena"));
+    blockFilterPushdown(trees, select);
+    trees.wrapQuery(select);
+    select.withArray("/select_list/0/exclude_list").add("stagewrite_arena");
+    select.set("where_clause", trees.createExpression("strlen(stagewrite_arena) > 0"));
+  }
+
+  /** DuckDB moves an outer filter below a DISTINCT ON without ORDER BY, but not below an OFFSET. */
+  static boolean blockFilterPushdown(TreeEditor trees, ObjectNode select) {
+    boolean isChanged =
+        selectsFirstRows(select)
+            && TreeEditor.findModifier(select, "LIMIT_MODIFIER").isMissingNode();
+    if (isChanged) {
+      select.withArray("/modifiers").add(trees.createQuery("SELECT 1 OFFSET 0").at("/modifiers/0"));
+    }
+    return isChanged;
   }
 
   private static boolean mayNeedRewrite(String sql) {

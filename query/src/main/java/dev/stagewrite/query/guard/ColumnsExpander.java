@@ -98,7 +98,7 @@ final class ColumnsExpander {
     return names.stream()
         .map(
             name ->
-                listReplacements(star, name).isEmpty()
+                listReplacements(star, name).isEmpty() && !isExcludedElsewhere(star, name)
                     ? substituteColumn(item, star, name)
                     : excludeOtherColumns(item, name, names))
         .toList();
@@ -109,6 +109,12 @@ final class ColumnsExpander {
         .valueStream()
         .filter(entry -> entry.path("key").asText().equalsIgnoreCase(columnName))
         .toList();
+  }
+
+  /** Returns whether another table has the column too, so that its bare name is ambiguous. */
+  private static boolean isExcludedElsewhere(JsonNode star, String columnName) {
+    return star.path("qualified_exclude_list").findValuesAsText("column").stream()
+        .anyMatch(columnName::equalsIgnoreCase);
   }
 
   private static boolean isUnnamed(JsonNode item) {
@@ -125,8 +131,9 @@ final class ColumnsExpander {
    */
   private JsonNode excludeOtherColumns(JsonNode item, String columnName, List<String> columnNames) {
     ObjectNode copy = item.deepCopy();
-    JsonNode replacement = listReplacements(listStars(item).get(0), columnName).get(0);
-    if (isUnnamed(item) && isComputed(replacement)) {
+    JsonNode replacement =
+        listReplacements(listStars(item).get(0), columnName).stream().findFirst().orElse(null);
+    if (replacement != null && isUnnamed(item) && isComputed(replacement)) {
       JsonNode expanded = item.deepCopy();
       listStars(expanded)
           .forEach(star -> trees.replaceExpression(star, "$1", replacement.path("value")));
@@ -135,6 +142,12 @@ final class ColumnsExpander {
     for (ObjectNode star : listStars(copy)) {
       List<JsonNode> replacements = listReplacements(star, columnName);
       star.remove("rename_list");
+      star.withArray("/qualified_exclude_list")
+          .removeIf(
+              entry ->
+                  !entry.path("column").asText().equalsIgnoreCase(columnName)
+                      && columnNames.stream()
+                          .anyMatch(entry.path("column").asText()::equalsIgnoreCase));
       star.putArray("replace_list").addAll(replacements);
       columnNames.stream()
           .filter(name -> !name.equals(columnName))

@@ -54,17 +54,39 @@ final class CorrelatedOrderGuard {
 
   /** Returns an equivalent of {@code sql}, or {@code sql} itself if it needs no guard. */
   static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    return new CorrelatedOrderGuard(engine, sql, inputs).rewriteSubqueries();
+    return new CorrelatedOrderGuard(engine, sql, inputs)
+        .rewriteSubqueries(
+            (scopes, query) ->
+                mayBeCorrelated(scopes.listAncestors(query)) && scopes.isCorrelated(query));
   }
 
-  private String rewriteSubqueries() {
+  /**
+   * As {@link #rewriteSql}, for each SELECT that filters sorted rows by a subquery, which also
+   * becomes a join. The planner keeps that order itself.
+   */
+  static String rewriteFilteredSorts(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    return new CorrelatedOrderGuard(engine, sql, inputs)
+        .rewriteSubqueries(CorrelatedOrderGuard::filtersSortedRows);
+  }
+
+  private static boolean filtersSortedRows(QueryScopes scopes, JsonNode select) {
+    JsonNode table = select.path("from_table");
+    JsonNode input =
+        scopes
+            .findCte(table)
+            .map(cte -> cte.at("/value/query_node"))
+            .orElse(table.at("/subquery/node"));
+    return select.path("where_clause").findValue("subquery_type") != null
+        && !findModifier(input, "ORDER_MODIFIER").isMissingNode();
+  }
+
+  private String rewriteSubqueries(BiPredicate<QueryScopes, ObjectNode> losesOrder) {
     QueryScopes scopes = new QueryScopes(engine, trees, inputs, root);
     List<ObjectNode> subqueries =
         listNodes(root).stream()
             .filter(TreeEditor::isQuery)
             .filter(query -> selectsFirstRows(query) || !listOrderedCalls(query).isEmpty())
-            .filter(query -> mayBeCorrelated(scopes.listAncestors(query)))
-            .filter(query -> scopes.isCorrelated(query) && scopes.isBound(query))
+            .filter(query -> losesOrder.test(scopes, query) && scopes.isBound(query))
             .toList();
     if (subqueries.isEmpty() || !scopes.canBind(root)) {
       return sql;

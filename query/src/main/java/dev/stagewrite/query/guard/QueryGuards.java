@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /** Rewrites or refuses clauses of a query. */
 final class QueryGuards {
   private final TreeEditor trees;
+  private final JsonNode root;
   private final OuterAsofGuard asofGuard;
   private final Set<String> unionCteNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private int randomCallCount;
@@ -33,6 +34,7 @@ final class QueryGuards {
       }
     }
     this.trees = trees;
+    root = query;
     asofGuard = new OuterAsofGuard(trees);
   }
 
@@ -51,6 +53,7 @@ final class QueryGuards {
     }
     isChanged |= rewritePositionalKeys(node);
     isChanged |= asofGuard.rewriteJoins(node, node.path("from_table"));
+    isChanged |= !node.equals(root) && AggregateOrderGuard.blockFilterPushdown(trees, node);
     return rewriteDistinctUnnest(node) || isChanged;
   }
 

@@ -61,7 +61,9 @@ final class LocalQuery {
         InputOrderGuard.rewriteSql(
             engine,
             EngineGuards.rewriteSql(
-                engine, SubqueryCastGuard.rewriteSql(engine, sql, schemas), schemas));
+                engine, SubqueryCastGuard.rewriteSql(engine, sql, schemas), schemas),
+            schemas,
+            /* inlinesCtes= */ true);
     this.sources = sources;
   }
 

@@ -232,7 +232,8 @@ final class GraphPlanner {
             .toList();
     StagePlan stage =
         new StagePlan(
-            InputOrderGuard.rewriteSql(context.engine(), context.statement().sql()),
+            InputOrderGuard.rewriteSql(
+                context.engine(), context.statement().sql(), Map.of(), /* inlinesCtes= */ true),
             UNDIVIDED_PREFIX + reason,
             sources,
             new TableSink(),

@@ -104,8 +104,7 @@ final class QueryNormalizer implements AutoCloseable {
   private static boolean exportsOrderedState(JsonNode call) {
     String name = SyntaxTrees.getFunctionName(call);
     return call.path("export_state").asBoolean()
-        && AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(name)
-        && !name.equals("any_value");
+        && AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(name);
   }
 
   /** Returns the SQL of the optimized plan of {@code sql}. */

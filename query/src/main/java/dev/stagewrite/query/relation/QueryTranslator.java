@@ -1,7 +1,5 @@
 package dev.stagewrite.query.relation;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -188,7 +186,8 @@ public final class QueryTranslator {
   private Relation translateSelect(JsonNode select) {
     if (select.hasNonNull("having")
         || select.hasNonNull("qualify")
-        || select.path("group_sets").size() > 1
+        || (select.path("group_sets").size() > 1
+            && !SyntaxTrees.callsAny(select.path("select_list"), Set.of("any_value")))
         || !select.path("aggregate_handling").asText().equals("STANDARD_HANDLING")) {
       throw new UnsupportedPlanException("HAVING, QUALIFY, GROUP BY ALL or grouping sets");
     }
@@ -278,14 +277,7 @@ public final class QueryTranslator {
         new Relation(
             new SharedReference(common.query(), sourceColumns),
             common.relation().columns().stream().map(newNames::get).toList(),
-            common.relation().order().stream()
-                .map(
-                    key ->
-                        new SortKey(
-                            requireNonNull(newNames.get(key.column())),
-                            key.isDescending(),
-                            key.isNullsFirst()))
-                .toList()));
+            SortKey.renameColumns(common.relation().order(), newNames)));
   }
 
   private Relation translateJoin(JsonNode join, ColumnScope scope) {

@@ -8,11 +8,13 @@ import dev.stagewrite.query.analysis.FunctionRules;
 import dev.stagewrite.query.analysis.PlanJson;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Translates the clauses of one SELECT after FROM, in their order of evaluation. */
 final class SelectTranslator {
@@ -50,8 +52,12 @@ final class SelectTranslator {
     if (!conditions.isEmpty()) {
       operator = new Filter(operator, conditions.stream().map(factory::createExpression).toList());
     }
-    replaceGroupingCalls();
-    translateAggregate();
+    if (select.path("group_sets").size() > 1) {
+      translateGroupingSets();
+    } else {
+      replaceGroupingCalls();
+      translateAggregate();
+    }
     translateWindows();
     return translateOutputs();
   }
@@ -59,11 +65,90 @@ final class SelectTranslator {
   /** With one grouping set, no key is ever absent. */
   private void replaceGroupingCalls() {
     for (JsonNode node : PlanJson.listObjects(outputs)) {
-      if (PlanJson.getType(node).equals("GROUPING_FUNCTION")) {
+      if (isGroupingCall(node)) {
         SyntaxTrees.replaceNode(
             node, (ObjectNode) factory.parseQuery("SELECT 0::BIGINT").at("/select_list/0"));
       }
     }
+  }
+
+  /** Aggregates the shared input rows once for each set, so that total rows see their order too. */
+  private void translateGroupingSets() {
+    List<JsonNode> groups =
+        scope.resolveColumns(select.path("group_expressions")).valueStream().toList();
+    Map<JsonNode, String> columns = new LinkedHashMap<>();
+    SyntaxTrees.extractNodes(
+        outputs,
+        node -> groups.contains(node) || isAggregateCall(node) || isGroupingCall(node),
+        node -> columns.computeIfAbsent(node, unused -> factory.createColumn()));
+    Set<String> requiredColumns = new HashSet<>(SortKey.listColumns(order));
+    Stream.concat(groups.stream(), columns.keySet().stream())
+        .forEach(node -> requiredColumns.addAll(SyntaxTrees.listColumns(node)));
+    SharedQuery rows =
+        new SharedQuery(
+            factory.createName("shared"),
+            ColumnPruner.pruneColumns(operator, requiredColumns),
+            false);
+    List<Relation> branches =
+        select
+            .path("group_sets")
+            .valueStream()
+            .map(set -> set.valueStream().map(index -> groups.get(index.asInt())).toList())
+            .map(keys -> translateGroupingSet(rows, keys, columns.keySet()))
+            .toList();
+    operator = new SetOperation("UNION ALL", branches, List.copyOf(columns.values()));
+    order = List.of();
+  }
+
+  private Relation translateGroupingSet(
+      SharedQuery rows, List<JsonNode> keys, Set<JsonNode> results) {
+    Map<String, String> newNames = new HashMap<>();
+    Operator input = SharedReference.ofNewColumns(rows, factory, newNames);
+    ProjectionBuilder projection = new ProjectionBuilder(factory);
+    Map<JsonNode, String> columns = new LinkedHashMap<>();
+    keys.forEach(
+        key -> columns.put(key, projection.addKey(SyntaxTrees.renameColumns(key, newNames))));
+    List<String> keyColumns = List.copyOf(columns.values());
+    Map<String, AggregateCall> calls = new LinkedHashMap<>();
+    Map<String, Expression> masks = new LinkedHashMap<>();
+    for (JsonNode result : results) {
+      String column = columns.computeIfAbsent(result, unused -> factory.createColumn());
+      JsonNode renamed = SyntaxTrees.renameColumns(result, newNames);
+      if (isGroupingCall(result)) {
+        long mask = 0;
+        for (JsonNode argument : result.path("children")) {
+          mask = 2 * mask + (keys.contains(argument) ? 0 : 1);
+        }
+        masks.put(column, Expression.of(mask + "::BIGINT"));
+      } else if (isAggregateCall(result)) {
+        calls.put(column, translateCall(renamed));
+      } else if (!keys.contains(result)) {
+        // A NULL of the absent key's type.
+        calls.put(
+            column,
+            AggregateCall.of("any_value", projection.addKey(renamed))
+                .addFilter(Expression.of("false")));
+      }
+    }
+    Operator aggregate =
+        new Aggregate(
+            projection.addColumns(input),
+            keyColumns,
+            calls,
+            SortKey.renameColumns(order, newNames));
+    return new Relation(
+        Project.addColumns(aggregate, masks),
+        results.stream().map(columns::get).toList(),
+        List.of());
+  }
+
+  private static boolean isGroupingCall(JsonNode node) {
+    return PlanJson.getType(node).equals("GROUPING_FUNCTION");
+  }
+
+  private boolean isAggregateCall(JsonNode node) {
+    return SyntaxTrees.getClassName(node).equals("FUNCTION")
+        && aggregateNames.contains(SyntaxTrees.getFunctionName(node));
   }
 
   private void translateAggregate() {
@@ -82,10 +167,7 @@ final class SelectTranslator {
     Map<String, AggregateCall> calls = new LinkedHashMap<>();
     SyntaxTrees.extractNodes(
         outputs,
-        node ->
-            columns.containsKey(node)
-                || (SyntaxTrees.getClassName(node).equals("FUNCTION")
-                    && aggregateNames.contains(SyntaxTrees.getFunctionName(node))),
+        node -> columns.containsKey(node) || isAggregateCall(node),
         node ->
             columns.computeIfAbsent(
                 node,
@@ -218,12 +300,13 @@ final class SelectTranslator {
       if (!limit.path("limit_type").asText("ROW_COUNT").equals("ROW_COUNT")) {
         throw new UnsupportedPlanException("a LIMIT in percent");
       }
-      operator =
+      Sort sort =
           new Sort(
               operator,
               order,
               limit.hasNonNull("limit") ? parseRowCount(limit.path("limit")) : null,
               limit.hasNonNull("offset") ? parseRowCount(limit.path("offset")) : 0);
+      operator = sort.limit() == null && sort.offset() == 0 ? operator : sort;
     }
     return new Relation(operator, columns, order);
   }

@@ -1,8 +1,11 @@
 package dev.stagewrite.query.relation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** One term of an ORDER BY clause. */
@@ -20,6 +23,18 @@ public record SortKey(String column, boolean isDescending, boolean isNullsFirst)
             columns.stream()
                 .filter(column -> !sortedColumns.contains(column))
                 .map(column -> new SortKey(column, false, false)))
+        .toList();
+  }
+
+  /** Returns {@code order} over the columns that {@code newNames} maps its columns to. */
+  static List<SortKey> renameColumns(List<SortKey> order, Map<String, String> newNames) {
+    return order.stream()
+        .map(
+            key ->
+                new SortKey(
+                    requireNonNull(newNames.get(key.column())),
+                    key.isDescending(),
+                    key.isNullsFirst()))
         .toList();
   }
 

@@ -74,7 +74,8 @@ public final class SyntaxTrees {
     return tree.findValuesAsText("function_name").stream().anyMatch(functionNames::contains);
   }
 
-  static List<JsonNode> listConjuncts(JsonNode condition) {
+  /** Returns the operands of the outermost ANDs of {@code condition}. */
+  public static List<JsonNode> listConjuncts(JsonNode condition) {
     if (PlanJson.getType(condition).equals("CONJUNCTION_AND")) {
       return condition
           .path("children")

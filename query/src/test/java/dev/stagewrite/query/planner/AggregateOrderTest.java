@@ -12,6 +12,8 @@ import dev.stagewrite.query.execution.JobRunner;
 import dev.stagewrite.query.guard.AggregateOrderGuard;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,16 +58,37 @@ class AggregateOrderTest extends GuardedQueryTestBase {
         .containsExactly("0|0|400000");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT any_value(COLUMNS(*)) FROM t GROUP BY k",
+        "SELECT first(COLUMNS(*)) FROM t GROUP BY k",
+        "SELECT DISTINCT ON (k) * FROM t"
+      })
+  void selectsWideRowsWithinTheMemoryLimit(String sql, @TempDir Path scratchRoot) {
+    String columns =
+        IntStream.range(0, 50)
+            .mapToObj("(k %% 7)::INT AS n%1$d, 'some text value ' || k %% 1000 AS s%1$d"::formatted)
+            .collect(Collectors.joining(", "));
+    try (Engine engine =
+        new Engine(EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(450L << 20))) {
+      String query =
+          "WITH t AS (SELECT range %% 100000 AS k, %s FROM range(200000)) SELECT count(*), max(COLUMNS(*)) FROM (%s)"
+              .formatted(columns, sql);
+      assertThat(engine.query(AggregateOrderGuard.rewriteSql(engine, query), row -> row.getInt(1)))
+          .containsExactly(100000);
+    }
+  }
+
   @Test
   void concatenatesALargeGroupWithinTheMemoryLimit(@TempDir Path scratchRoot) {
-    try (Engine engine =
-        new Engine(EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(MEMORY_LIMIT_BYTES))) {
-      String sql =
-          "SELECT string_agg(chr(97 + (range % 3)::INT), '') = repeat('abc', 2000000) FROM range(6000000) GROUP BY range < 0";
-      assertThat(
-              engine.query(AggregateOrderGuard.rewriteSql(engine, sql), row -> row.getBoolean(1)))
-          .containsExactly(true);
-    }
+    fixture.addInput(
+        "t", "SELECT 1 AS k, chr(97 + (range % 3)::INT) AS code FROM range(15000000)", 1);
+    Job job =
+        runSpillingJob(
+            scratchRoot,
+            "SELECT string_agg(code, '') = repeat('abc', 5000000) AS is_ordered FROM t GROUP BY k");
+    assertThat(queryRows(job.getTable(), "FROM t")).containsExactly("true");
   }
 
   @Test
@@ -108,6 +131,45 @@ class AggregateOrderTest extends GuardedQueryTestBase {
   }
 
   @Test
+  void orderedUnionKeepsItsFiltersAndNames() {
+    fixture.addInput(
+        "t", "FROM (VALUES (1, 'size', '12'), (2, 'colour', 'red')) v(id, kind, val)", 1);
+    String union = "SELECT kind, val::INT AS n FROM t UNION ALL SELECT kind, id FROM t";
+    assertRows("SELECT n FROM (" + union + ") WHERE kind = 'size' LIMIT 1", "12");
+    assertRows(
+        "WITH u AS (" + union + ") SELECT string_agg(u.n) AS s FROM u WHERE u.kind = 'size'",
+        "12,1");
+    assertRows(
+        "SELECT id + 1 AS m, last(id) AS id FROM (FROM t UNION ALL FROM t) WHERE m = 2 GROUP BY m",
+        "2|1");
+    assertRows(
+        "SELECT upper(val) FROM t UNION ALL SELECT any_value(kind) FROM t UNION SELECT 'a' ORDER BY upper(val)",
+        "12",
+        "RED",
+        "a",
+        "size");
+    assertRows(
+        "SELECT name LIKE '%row_number%' AS is_renamed FROM (UNPIVOT (SELECT (SELECT last(id) FROM (FROM t UNION ALL FROM t))) ON COLUMNS(*))",
+        "false");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          WITH u AS (SELECT max(id) AS id FROM t GROUP BY id < 0 UNION ALL SELECT 1) SELECT (FROM u LIMIT 1) AS a, (SELECT string_agg(id) FROM u) AS b => 8999|8999,1
+          SELECT count(*) AS n FROM (SELECT DISTINCT ON (id % 10) id FROM t) WHERE id > 6 => 3
+          WITH latest AS (SELECT DISTINCT ON (id % 10) id FROM (FROM t ORDER BY id DESC)) SELECT count(*) AS n FROM latest WHERE id < 8993 => 3
+          FROM (FROM t ORDER BY id DESC) WHERE id IN (SELECT id FROM t WHERE id % 3 = 0) LIMIT 1 => 8997
+          WITH s AS (FROM t WHERE id < 5000 ORDER BY id DESC) SELECT first(id) AS id FROM s WHERE EXISTS (FROM t WHERE t.id = s.id) => 4999
+          """)
+  void optimizersKeepTheSelectedRows(String sql, String expectedRow) {
+    fixture.addInput("t", "SELECT range AS id FROM range(9000)", 1);
+    assertRows(sql, expectedRow);
+  }
+
+  @Test
   void keepsTheSignOfZero() {
     fixture.addInput("t", "SELECT 1 AS k, round(-0.2::DOUBLE) AS x", 1);
     assertRows(
@@ -126,6 +188,11 @@ class AggregateOrderTest extends GuardedQueryTestBase {
         .containsExactly("999900|99");
     assertThat(queryRows(table, "SELECT first(id), last(id) FROM (FROM t ORDER BY id DESC)"))
         .containsExactly("999999|0");
+    assertThat(
+            queryRows(
+                table,
+                "SELECT min(id) FROM (FROM (FROM t ORDER BY id DESC) WHERE id IN (SELECT id FROM t WHERE id % 3 = 0) LIMIT 10)"))
+        .containsExactly("999972");
   }
 
   @ParameterizedTest

@@ -78,6 +78,19 @@ class InputOrderTest extends QueryTestBase {
         EXPECTED_BRANCHES);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "id + k < 0"})
+  void totalRowsFollowTheOrder(String condition) {
+    String sql =
+        "SELECT DATE '2027-01-01' + k::INT %% 7 AS day, k, grouping(k, day) AS level, %s AS id, count(*) AS n FROM %s WHERE %s GROUP BY ROLLUP (day, k)";
+    assertRows(
+        sql.formatted("any_value(id)", "(FROM e ORDER BY id DESC)", condition),
+        sql.formatted("max(id)", "e", condition));
+    assertRows(
+        sql.formatted("any_value(id) FILTER (id > 1500)", "e", condition),
+        sql.formatted("min(id) FILTER (id > 1500)", "e", condition));
+  }
+
   @Test
   void undividedQuerySeesTheBranchesOfAUnionInOrder() {
     QueryRequest request =

@@ -3,6 +3,7 @@ package dev.stagewrite.query.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.table.Table;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,5 +20,13 @@ class ReplacedColumnNameTest extends GuardedQueryTestBase {
     assertThat(queryRows(table, "SELECT column_name FROM (DESCRIBE FROM t)"))
         .containsExactly("CAST(\"trim\"(weight) AS DECIMAL(10, 2))", "volume");
     assertThat(queryRows(table, "FROM t")).containsExactly("12.00|3.00");
+  }
+
+  @Test
+  void excludesAQualifiedColumnOfAJoin() {
+    fixture.addInput("t", "SELECT '1' AS id, ' 12' AS weight", 1);
+    assertRows(
+        "SELECT CAST(COLUMNS(* EXCLUDE (y.id) REPLACE (trim(weight) AS weight)) AS DECIMAL(10, 2)) FROM t JOIN (SELECT '2' AS id) y ON t.id < y.id",
+        "1.00|12.00");
   }
 }
