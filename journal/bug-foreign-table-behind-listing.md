@@ -11,3 +11,4 @@
 - **Test:** `ForeignTableTest`.
 
 The first form of this fix made `drop` repeat for ever, because a kept file counted as found. `ForeignTableTest` hung on it in a full test run.
+That run also showed a `NullPointerException` in `PointerHistory` for another engine's table without a snapshot.

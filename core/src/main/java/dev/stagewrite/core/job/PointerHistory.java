@@ -108,7 +108,7 @@ public final class PointerHistory {
 
   /** Returns the snapshot that the update to {@code head} added, or empty for maintenance. */
   public static Optional<Snapshot> findAddedSnapshot(TableHead head) {
-    return Optional.of(head.metadata().currentSnapshot())
+    return Optional.ofNullable(head.metadata().currentSnapshot())
         .filter(snapshot -> snapshot.timestampMillis() == head.metadata().lastUpdatedMillis());
   }
 
