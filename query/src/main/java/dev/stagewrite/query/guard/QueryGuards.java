@@ -73,11 +73,16 @@ final class QueryGuards {
   private void refuseRecursiveLimit(JsonNode cte) {
     if (listNodes(cte.path("right")).stream()
         .filter(node -> node.has("modifiers") && hasUnion(node))
+        .filter(node -> mayRemoveRows(TreeEditor.findModifier(node, "LIMIT_MODIFIER")))
         .map(node -> node.path("modifiers").valueStream().map(PlanJson::getType).toList())
         .anyMatch(types -> types.contains("LIMIT_MODIFIER") && !types.contains("ORDER_MODIFIER"))) {
       throw StagewriteException.ofInvalidInput(
           "In a recursive CTE, a LIMIT over a UNION keeps too many rows in DuckDB; put ORDER BY before the LIMIT");
     }
+  }
+
+  private static boolean mayRemoveRows(JsonNode limit) {
+    return limit.hasNonNull("limit") || !limit.at("/offset/literal/text").asText().equals("0");
   }
 
   private boolean hasUnion(JsonNode query) {

@@ -160,6 +160,7 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           """
           WITH u AS (SELECT max(id) AS id FROM t GROUP BY id < 0 UNION ALL SELECT 1) SELECT (FROM u LIMIT 1) AS a, (SELECT string_agg(id) FROM u) AS b => 8999|8999,1
           SELECT count(*) AS n FROM (SELECT DISTINCT ON (id % 10) id FROM t) WHERE id > 6 => 3
+          WITH RECURSIVE r(n) AS (SELECT min(id) FROM t UNION ALL SELECT DISTINCT ON (n) n + 1 FROM (FROM r UNION ALL FROM r) WHERE n < 3) SELECT count(*) AS n FROM r => 4
           WITH latest AS (SELECT DISTINCT ON (id % 10) id FROM (FROM t ORDER BY id DESC)) SELECT count(*) AS n FROM latest WHERE id < 8993 => 3
           FROM (FROM t ORDER BY id DESC) WHERE id IN (SELECT id FROM t WHERE id % 3 = 0) LIMIT 1 => 8997
           WITH s AS (FROM t WHERE id < 5000 ORDER BY id DESC) SELECT first(id) AS id FROM s WHERE EXISTS (FROM t WHERE t.id = s.id) => 4999
