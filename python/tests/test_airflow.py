@@ -14,6 +14,8 @@ import pytest
 import urllib3
 
 from local_cluster import BASE_VARIABLES, PROJECT_DIRECTORY, run_program, wait_until
+from stagewrite import Query
+from stagewrite.scheduling import TaskAttempt
 
 CRASHING_DAG = """
 import os, signal
@@ -47,6 +49,28 @@ def load(item):
 with DAG("nested"):
     load(0)
     load.override(task_id="mapped").expand(item=[1, 2])
+"""
+
+SEVERAL_OPERATORS_DAG = """
+import pathlib
+from airflow.sdk import DAG, get_current_context, task
+from stagewrite.airflow import StagewriteOperator
+
+@task(retries=1, retry_delay=0)
+def load(mode, item_count):
+    context = get_current_context()
+    table = context["var"]["value"].get("warehouse") + "/" + mode
+    for item in range(item_count):
+        pathlib.Path(table.removeprefix("file://") + ".csv").write_text(f"id\\n{item}\\n")
+        query = {"sql": "FROM staged", "inputs": {"staged": table + ".csv"}} if mode == "append" else {"sql": "SELECT 1 AS id"}
+        StagewriteOperator(task_id=f"write_{item}", conn_id="stagewrite", mode=mode, table=table, **query).execute(context)
+    if context["ti"].try_number == 1:
+        raise RuntimeError("try_number=1 fails after its commits")
+
+with DAG("nested_appends"):
+    load("append", 3)
+with DAG("nested_overwrite"):
+    load("overwrite", 1)
 """
 
 # The JSON file beside it stands for edits of the DAG.
@@ -175,6 +199,7 @@ def airflow(cluster, tmp_path_factory):
     shutil.copytree(PROJECT_DIRECTORY / "examples/airflow", home_directory / "dags")
     (home_directory / "dags/crashing.py").write_text(CRASHING_DAG)
     (home_directory / "dags/nested.py").write_text(NESTED_DAG)
+    (home_directory / "dags/several_operators.py").write_text(SEVERAL_OPERATORS_DAG)
     (home_directory / "dags/edited.py").write_text(EDITED_DAG)
     (home_directory / "dags/edited.json").write_text(json.dumps(INITIAL_SETTINGS))
     (home_directory / "dags/rows.sql").write_text("SELECT '{{ ds }}' AS day")
@@ -286,6 +311,31 @@ def test_retry_after_crash_publishes_nothing(airflow, cluster, client, tmp_path)
 
 def test_operator_without_dag_inside_task(airflow, cluster, tmp_path):
     run = DagRun(airflow, "nested", "2025-01-12", tmp_path)
+
+    assert {state for state, _ in run.await_tasks().values()} == {"success"}
+    assert sorted(cluster.read_rows(tmp_path / "items")) == [[0], [1], [2]]
+
+
+def test_operators_of_one_task_append_once_each(airflow, cluster, tmp_path):
+    run = DagRun(airflow, "nested_appends", "2025-01-13", tmp_path)
+
+    assert run.await_tasks() == {"load": ("success", 2)}
+    assert sorted(cluster.read_rows(tmp_path / "append")) == [[0], [1], [2]]
+
+
+def test_nested_overwrite_uses_retries_of_its_task(airflow, client, tmp_path):
+    run = DagRun(airflow, "nested_overwrite", "2025-01-14", tmp_path)
+
+    assert run.await_tasks() == {"load": ("success", 2)}
+    assert len(client.get_history(f"file://{tmp_path}/overwrite")) == 1
+
+
+def test_nested_append_finds_job_of_enclosing_task(airflow, cluster, client, tmp_path):
+    # Release 0.2.0 omitted the operator's task id.
+    job_id = TaskAttempt(["nested", "load", "2025-01-15"], 0, False).format_job_id(0)
+    query = Query(table=f"file://{tmp_path}/items", sql="SELECT 0 AS id", mode="append")
+    client.run_job(query, job_id)
+    run = DagRun(airflow, "nested", "2025-01-15", tmp_path)
 
     assert {state for state, _ in run.await_tasks().values()} == {"success"}
     assert sorted(cluster.read_rows(tmp_path / "items")) == [[0], [1], [2]]

@@ -10,7 +10,7 @@ import json
 import re
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from os.path import commonprefix
 
@@ -51,6 +51,8 @@ class TaskAttempt:
         has_common_sql: Whether every map index has the same SQL.
         removed_task_keys: The keys of the run's tasks that its DAG no longer has.
             Any of them may be this task under an earlier name.
+        enclosing_task_key: The key of the task that executes this operator, if that
+            is another one. Release 0.2.0 stored the operator's jobs under it.
     """
 
     task_key: Sequence[str]
@@ -61,6 +63,7 @@ class TaskAttempt:
     is_first_try: bool = False
     has_common_sql: bool = False
     removed_task_keys: Sequence[Sequence[str]] = ()
+    enclosing_task_key: Sequence[str] | None = None
 
     def format_job_id(self, index: int) -> str:
         """Return the id of the task's job with this `index`.
@@ -98,6 +101,7 @@ def publish_task(
     client: Client, query: Query, attempt: TaskAttempt, should_republish: bool | None
 ) -> JobProgress:
     """Publish `query`. By default, a clear repeats only an idempotent query."""
+    attempt = _resolve_task_key(client, query.table, attempt)
     if should_republish is None:
         # Only the cluster recognizes the table under another name.
         should_republish = is_idempotent(query) and not (
@@ -107,6 +111,22 @@ def publish_task(
         )
     publish_query = publish_generation if should_republish else publish_once
     return publish_query(client, query, attempt)
+
+
+def _resolve_task_key(client: Client, table: str, attempt: TaskAttempt) -> TaskAttempt:
+    """Return an attempt that finds the jobs under `attempt.enclosing_task_key`."""
+    if attempt.enclosing_task_key is None:
+        return attempt
+    enclosing_attempt = replace(attempt, task_key=attempt.enclosing_task_key)
+    if _list_jobs(client, table, enclosing_attempt):
+        return enclosing_attempt
+    if attempt.map_index is None:
+        return attempt
+    # Another map index may have published this query under that key.
+    return replace(
+        attempt,
+        removed_task_keys=[*attempt.removed_task_keys, attempt.enclosing_task_key],
+    )
 
 
 def publish_generation(
