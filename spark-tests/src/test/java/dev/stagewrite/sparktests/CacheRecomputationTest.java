@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Splits a cache by a random flag, and loses one of its partitions between the two halves. */
@@ -223,12 +224,21 @@ final class CacheRecomputationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"lost", "recomputed", "lostDuringWrite"})
-  void refusesTwoComputationsOfACacheAndItsBroadcast(String fault, @TempDir Path directory) {
+  @CsvSource({
+    "lost,false",
+    "recomputed,false",
+    "lostDuringWrite,false",
+    "lost,true",
+    "recomputed,true",
+    "lostDuringWrite,true"
+  })
+  void refusesTwoComputationsOfACacheAndItsBroadcast(
+      String fault, boolean isReadByRdd, @TempDir Path directory) {
     Dataset<Row> base = createFlaggedCache();
     int baseId = getLastPersistedId();
     Dataset<Row> flagged = broadcastIntoRdd(base.where("flag"));
-    Dataset<Row> others = base.where("NOT flag");
+    Dataset<Row> others =
+        isReadByRdd ? toDataFrame(base.where("NOT flag").javaRDD()) : base.where("NOT flag");
     assertPublished(flagged.union(others));
     String marker = directory.resolve("evicted").toString();
     if (fault.equals("lostDuringWrite")) {
@@ -282,6 +292,16 @@ final class CacheRecomputationTest {
                 .javaRDD());
     removePartition(baseId);
     expectFailure(() -> assertPublished(flagged.union(base.where("NOT flag"))));
+  }
+
+  /** Expected to fail: the cache is in no lineage, and Spark does not record a broadcast's RDD. */
+  @Test
+  void publishesOneComputationOfTwoBroadcastsBehindRdds() {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    Dataset<Row> flagged = broadcastIntoRdd(base.where("flag"));
+    removePartition(baseId);
+    expectFailure(() -> assertPublished(flagged.union(broadcastIntoRdd(base.where("NOT flag")))));
   }
 
   private static Dataset<Row> createFlaggedCache() {

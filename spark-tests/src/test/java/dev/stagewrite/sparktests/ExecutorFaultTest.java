@@ -9,16 +9,21 @@ import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static dev.stagewrite.sparktests.TestSessions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.JavaFutureAction;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Column;
@@ -34,6 +39,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Compares the published rows with the query's after faults in executor processes. */
@@ -188,6 +195,36 @@ final class ExecutorFaultTest {
             throw new IOException("The shuffle files were deleted");
           }
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesABroadcastCacheOnlyIfItsCopiesDiffer(boolean isRandom) {
+    String markers = markerDirectory.toString();
+    Dataset<Row> keys =
+        addFault(
+                spark
+                    .range(0, 10, 1, 1)
+                    .withColumn("key", isRandom ? createRandomKey() : functions.lit("constant")),
+                context -> {
+                  claimMarker(markers + "/executor-" + SparkEnv.get().executorId());
+                  waitUntil(() -> countFiles(Path.of(markers), "executor-.*") == 2);
+                })
+            .cache();
+    // An executor has two cores, so three concurrent jobs compute the partition on both.
+    JavaRDD<Row> rdd = keys.javaRDD();
+    List<JavaFutureAction<Long>> jobs = Stream.generate(rdd::countAsync).limit(3).toList();
+    waitUntil(() -> jobs.stream().allMatch(JavaFutureAction::isDone));
+    Dataset<Row> joined = spark.range(10).join(functions.broadcast(keys), "id");
+    Dataset<Row> query = spark.createDataFrame(joined.javaRDD(), joined.schema()).union(keys);
+    if (isRandom) {
+      assertThatThrownBy(() -> writeRows(query)).hasMessageContaining("fill it with count()");
+    } else {
+      writeRows(query);
+      assertThat(collectSortedJson(readTable(spark, table)))
+          .hasSize(20)
+          .isEqualTo(collectSortedJson(keys.union(keys)));
+    }
   }
 
   private void drainListenerEvents() {

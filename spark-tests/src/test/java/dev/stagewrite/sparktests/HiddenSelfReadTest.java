@@ -14,9 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.function.ForeachFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -25,6 +28,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.util.CallSite;
+import org.apache.spark.util.LongAccumulator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,18 +140,23 @@ final class HiddenSelfReadTest {
 
   /** The sink ignores its rows. With {@code hasAction} it runs its own query of the table. */
   private void joinStream(boolean hasAction) throws Exception {
-    spark.range(1).write().parquet(inputDirectory + "/input");
-    VoidFunction2<Dataset<Row>, Long> writer =
+    joinStream(
+        readTable(spark, table),
         (batch, batchId) -> {
           if (hasAction) {
             readTable(spark, table).distinct().count();
           }
-        };
+        });
+  }
+
+  private void joinStream(Dataset<Row> staticRows, VoidFunction2<Dataset<Row>, Long> writer)
+      throws Exception {
+    spark.range(1).write().parquet(inputDirectory + "/input");
     spark
         .readStream()
         .schema("id long")
         .parquet(inputDirectory + "/input")
-        .join(readTable(spark, table), "id")
+        .join(staticRows, "id")
         .writeStream()
         .foreachBatch(writer)
         .option("checkpointLocation", inputDirectory + "/checkpoint")
@@ -172,6 +181,120 @@ final class HiddenSelfReadTest {
     appendId(1);
     overwriteTable(spark.sql("VALUES (7L) AS t(id)"));
     assertThat(readTable(spark, table).first().getLong(0)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALaterAppendAfterTheBroadcastOfAMicroBatch(boolean isOnOtherThread) throws Exception {
+    joinStream(
+        functions.broadcast(readTable(spark, table)),
+        (batch, batchId) -> {
+          appendId(1);
+          Runnable assertion =
+              () ->
+                  assertThatThrownBy(() -> overwriteTable(batch))
+                      .hasMessageContaining("base-version=2");
+          if (isOnOtherThread) {
+            runOnOtherThread(assertion);
+          } else {
+            assertion.run();
+          }
+          overwriteTable(convertToRdd(spark.read().parquet(inputDirectory + "/input")));
+        });
+    assertThat(readPointer(table)).startsWith("00003");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"batchCollect", "batchRddCollect", "threadCollect", "rddForeach", "foreach"})
+  void keepsAnotherThreadsAppendAfterAPossibleRead(String form) throws Exception {
+    LongAccumulator total = spark.sparkContext().longAccumulator();
+    Dataset<Row> current = readTable(spark, table);
+    switch (form) {
+      case "rddForeach" -> convertLikePySpark(current).foreach(row -> total.add(1));
+      case "foreach" -> current.foreach((ForeachFunction<Row>) row -> total.add(1));
+      default ->
+          joinStream(
+              functions.broadcast(current),
+              (batch, batchId) -> {
+                switch (form) {
+                  case "batchCollect" -> batch.collectAsList();
+                  case "batchRddCollect" -> convertLikePySpark(batch).collect();
+                  default -> runOnOtherThread(batch::collectAsList);
+                }
+              });
+    }
+    runOnOtherThread(() -> appendId(1));
+    assertThatThrownBy(() -> overwriteTable(spark.sql("VALUES (7L) AS t(id)")))
+        .hasMessageContaining("base-version=2");
+    overwriteTable(readIndirectly("pythonRddCollect"));
+    assertThat(readTable(spark, table).count()).isEqualTo(2);
+  }
+
+  @Test
+  void acceptsLocalRowsAfterAStreamThatOverwroteItsBroadcastTable() throws Exception {
+    joinStream(
+        functions.broadcast(readTable(spark, table)),
+        (batch, batchId) -> {
+          if (!batch.isEmpty()) {
+            overwriteTable(batch);
+          }
+        });
+    overwriteTable(spark.sql("VALUES (7L) AS t(id)"));
+    assertThat(readPointer(table)).startsWith("00003");
+  }
+
+  @Test
+  void acceptsLocalRowsAfterAStreamThatOnlyWroteItsRows() throws Exception {
+    joinStream(
+        functions.broadcast(readTable(spark, table)),
+        (batch, batchId) -> batch.write().parquet(inputDirectory + "/output"));
+    runOnOtherThread(() -> appendId(1));
+    overwriteTable(spark.sql("VALUES (7L) AS t(id)"));
+    assertThat(readPointer(table)).startsWith("00003");
+  }
+
+  @Test
+  void attributesAnRddToTheVersionThatARollbackRestored() throws Exception {
+    appendId(1);
+    Dataset<Row> outdated = readIndirectly("pythonRddCollect");
+    Process rollback =
+        new ProcessBuilder(
+                System.getProperty("stagewrite.project-directory") + "/bin/stagewrite",
+                "rollback",
+                "--table=" + table,
+                "--version=1")
+            .redirectErrorStream(true)
+            .redirectOutput(inputDirectory.resolve("log").toFile())
+            .start();
+    assertThat(rollback.waitFor())
+        .as("%s", Files.readString(inputDirectory.resolve("log")))
+        .isZero();
+    assertThatThrownBy(() -> overwriteTable(outdated)).hasMessageContaining("base-version=1");
+    overwriteTable(readIndirectly("pythonRddCollect"));
+    assertThat(readTable(spark, table).count()).isEqualTo(1);
+  }
+
+  /** Expected to fail: Spark keeps no link between an ended micro-batch and its RDD. */
+  @Test
+  void keepsALaterAppendAfterAMicroBatchHasEnded() throws Exception {
+    CompletableFuture<Dataset<Row>> outdated = new CompletableFuture<>();
+    joinStream(
+        functions.broadcast(readTable(spark, table)), (batch, batchId) -> outdated.complete(batch));
+    runOnOtherThread(() -> appendId(1));
+    Throwable refusal = catchThrowable(() -> overwriteTable(outdated.join()));
+    expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  /** Like a thread of a pool, it has none of the caller's local properties. */
+  private static void runOnOtherThread(Runnable action) {
+    CompletableFuture.runAsync(
+            () -> {
+              spark.sparkContext().setLocalProperties(new Properties());
+              action.run();
+            },
+            task -> new Thread(task).start())
+        .join();
   }
 
   /** Expected to fail: Spark does not record which RDD holds a broadcast. */

@@ -76,8 +76,6 @@ final class RetriedRddTest {
   void comparesHowOftenAFileIsListed() {
     spark.range(0, 3, 1, 1).write().parquet(directory + "/input");
     String path = spark.read().parquet(directory + "/input").inputFiles()[0];
-    // Initializes lazy fields of Spark's singletons, which are part of the digest.
-    spark.read().parquet(path).orderBy("id").javaRDD().count();
     appendRows(convertToRdd(spark.read().parquet(path)));
     appendRows(convertToRdd(spark.read().parquet(path)));
     assertThatThrownBy(() -> appendRows(convertToRdd(spark.read().parquet(path, path))))
@@ -88,8 +86,44 @@ final class RetriedRddTest {
   void comparesTheSlicesOfAListWhoseFunctionReadsPartitions() {
     appendRows(selectFirstRowsOfSlices(3));
     appendRows(selectFirstRowsOfSlices(3));
-    assertThatThrownBy(() -> appendRows(selectFirstRowsOfSlices(4)))
-        .hasMessageContaining("committed by another query");
+    assertRefused(selectFirstRowsOfSlices(4));
+  }
+
+  @Test
+  void comparesTheSlicesOfAListBehindTheRddOfADataFrame() {
+    appendRows(convertToRdd(selectFirstRowsOfSlices(3)));
+    appendRows(convertToRdd(selectFirstRowsOfSlices(3)));
+    assertRefused(convertToRdd(selectFirstRowsOfSlices(4)));
+  }
+
+  @Test
+  void ignoresTheSlicesOfAListThatOnlyADataFrameConverts() {
+    for (int sliceCount = 3; sliceCount <= 4; sliceCount++) {
+      appendRows(
+          convertToRdd(
+              spark.createDataset(parallelizeIds(sliceCount).rdd(), Encoders.INT()).toDF()));
+    }
+    assertThat(readPointer(table)).startsWith("00001");
+  }
+
+  @Test
+  void ignoresTheOrderOfIcebergSplits() {
+    Path source = directory.resolve("source");
+    for (int index = 0; index < 6; index++) {
+      createWriter(spark.range(index * 2L, index * 2L + 2, 1, 2).toDF(), "append")
+          .save(source.toString());
+    }
+    for (int attempt = 0; attempt < 8; attempt++) {
+      appendRows(convertToRdd(readTable(spark, source)));
+    }
+    createWriter(spark.range(1).toDF(), "append").save(source.toString());
+    assertRefused(convertToRdd(readTable(spark, source)));
+  }
+
+  private void assertRefused(Dataset<Row> rows) {
+    assertThatThrownBy(() -> appendRows(rows))
+        .hasMessageContainingAll("committed by another query", "version 1");
+    assertThat(readPointer(table)).startsWith("00001");
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -20,9 +21,9 @@ import org.apache.spark.status.api.v1.JobData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The irreproducible caches that a query reads directly, and that one of its RDDs may hold as a
- * broadcast. Such a broadcast is in no lineage and is never computed again, so a write cannot
- * recover from a recomputation of the cache.
+ * The irreproducible caches that a query reads directly or through an RDD, and that one of its RDDs
+ * may hold as a broadcast. Such a broadcast is in no lineage and is never computed again, so a
+ * write cannot recover from a recomputation of the cache.
  */
 final class BroadcastCaches {
   /** The prefix of the tag that Spark gives the job of a broadcast. */
@@ -31,16 +32,15 @@ final class BroadcastCaches {
   private final List<CachedRDDBuilder> caches;
 
   BroadcastCaches(SparkSession session, LogicalPlan query) {
+    Set<RDD<?>> rdds = PlanNodes.listInputRdds(query, rdd -> true);
     int lastSqlRddId =
-        PlanNodes.listInputRdds(query, rdd -> true).stream()
-            .filter(SQLExecutionRDD.class::isInstance)
-            .mapToInt(RDD::id)
-            .max()
-            .orElse(-1);
+        rdds.stream().filter(SQLExecutionRDD.class::isInstance).mapToInt(RDD::id).max().orElse(-1);
     List<CachedRDDBuilder> candidates =
         lastSqlRddId < 0
             ? List.of()
-            : CacheGuard.listIrreproducibleCaches(session, query)
+            : Stream.concat(
+                    CacheGuard.listIrreproducibleCaches(session, query),
+                    CacheGuard.listCachesOfLineage(session, rdds))
                 // cachedColumnBuffers() would start to compute an unfilled cache.
                 .filter(cache -> !cache.rowCountStats().isZero())
                 .toList();
@@ -81,20 +81,24 @@ final class BroadcastCaches {
     return caches.isEmpty();
   }
 
-  /** Fills the caches, and throws if a partition of one has been computed twice. */
-  void checkRowCounts() {
+  /**
+   * Fills the caches and adds them to {@code guard}. Throws if two computations of a partition may
+   * differ.
+   */
+  void checkRowCounts(CacheGuard guard) {
     for (CachedRDDBuilder cache : caches) {
       long rowCount = CacheGuard.countRows(cache);
       if (cache.rowCountStats().sum() > rowCount) {
         throw createRefusal(/* cause= */ null);
       }
+      guard.addCache(cache);
     }
   }
 
   static StagewriteException createRefusal(@Nullable Throwable cause) {
     return new StagewriteException(
         ErrorCode.FAILURE,
-        "Nothing was published: an input of the query was computed again, and one of its RDDs may hold a broadcast of a cached DataFrame's earlier rows. Call unpersist() on the cached DataFrame, build it and the RDD again, and repeat the write.",
+        "Nothing was published: an input of the query was computed again, and one of its RDDs may hold a broadcast of a cached DataFrame's earlier rows. Call unpersist() on the cached DataFrame, cache it again and fill it with count(), build the RDD again, and repeat the write.",
         cause);
   }
 }

@@ -22,12 +22,14 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.CachedData;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
 import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
 import org.apache.spark.sql.types.DataTypes;
+import scala.collection.Seq;
 import scala.jdk.javaapi.OptionConverters;
 
 /**
@@ -86,13 +88,27 @@ final class CacheGuard {
     }
   }
 
-  /** Computes the missing partitions of {@code cache}, and returns its row count. */
+  /** Also detects any later computation of the filled {@code cache}. */
+  void addCache(CachedRDDBuilder cache) {
+    caches.add(new FilledCache(cache, cache.rowCountStats().sum()));
+    locations.add(CacheLocations.readLocations(cache.cachedColumnBuffers()));
+  }
+
+  /**
+   * Computes the missing partitions of {@code cache}, and returns its row count, including equal
+   * copies. Its statistics exceed that count if a computation was lost or had another result.
+   */
   static long countRows(CachedRDDBuilder cache) {
-    return cache
-        .cachedColumnBuffers()
-        .toJavaRDD()
-        .map(batch -> (long) batch.numRows())
-        .fold(0L, Long::sum);
+    long rowCount =
+        cache
+            .cachedColumnBuffers()
+            .toJavaRDD()
+            .map(batch -> (long) batch.numRows())
+            .fold(0L, Long::sum);
+    long excessRowCount = cache.rowCountStats().sum() - rowCount;
+    return excessRowCount > 0
+        ? rowCount + Math.min(excessRowCount, CacheCopies.countDuplicateRows(cache))
+        : rowCount;
   }
 
   /**
@@ -124,6 +140,18 @@ final class CacheGuard {
       SparkSession session, LogicalPlan query) {
     return PlanNodes.listOperators(query)
         .flatMap(plan -> findCache(session, plan).stream())
+        .filter(cache -> !isReproducible(cache.logicalPlan()));
+  }
+
+  /** Returns the irreproducible caches whose filled buffers are among {@code rdds}. */
+  static Stream<CachedRDDBuilder> listCachesOfLineage(SparkSession session, Set<RDD<?>> rdds) {
+    Seq<?> entries =
+        (Seq<?>) RddDigest.readField(session.sharedState().cacheManager(), "cachedData");
+    return asJava(entries).stream()
+        .map(entry -> ((CachedData) entry).cachedRepresentation().cacheBuilder())
+        // cachedColumnBuffers() would start to compute an unfilled cache.
+        .filter(
+            cache -> !cache.rowCountStats().isZero() && rdds.contains(cache.cachedColumnBuffers()))
         .filter(cache -> !isReproducible(cache.logicalPlan()));
   }
 

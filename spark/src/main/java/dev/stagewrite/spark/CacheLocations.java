@@ -36,7 +36,7 @@ record CacheLocations(int rddId, Set<Set<BlockManagerId>> replicaSets, boolean i
     return indexes;
   }
 
-  private static List<Set<BlockManagerId>> listReplicas(RDD<?> rdd) {
+  static List<Set<BlockManagerId>> listReplicas(RDD<?> rdd) {
     BlockId[] ids =
         IntStream.range(0, rdd.getNumPartitions())
             .mapToObj(index -> new RDDBlockId(rdd.id(), index))

@@ -23,10 +23,12 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.ui.SQLExecutionUIData;
 import org.apache.spark.status.api.v1.StageData;
+import scala.util.Success;
 
 /**
  * Finds the versions of its own table from which an overwrite's rows derive: by time travel, file
@@ -46,6 +48,8 @@ final class IndirectReads {
 
   private static final Pattern RDD_ACTION =
       Pattern.compile(".*Dataset\\.(rdd|javaRDD|toJavaRDD)\\b");
+
+  private static final Pattern FOREACH_ACTION = Pattern.compile(".*Dataset\\.foreach");
 
   /** A stream gives all executions of its thread this call site, which hides their actions. */
   private static final Pattern STREAM_CALL_SITE = Pattern.compile(".*DataStreamWriter\\.");
@@ -78,6 +82,9 @@ final class IndirectReads {
       this(head.metadata().location(), head.metadata().uuid(), version);
     }
   }
+
+  /** The {@code description} of a micro-batch contains the id of its stream. */
+  private record PossibleRead(long version, String description) {}
 
   private IndirectReads(TableReads table) {
     this.table = table;
@@ -143,6 +150,8 @@ final class IndirectReads {
             .collect(
                 Collectors.toMap(StageData::stageId, stage -> stage, (latest, earlier) -> latest));
     checkpoints = executions.stream().filter(matchAction(CHECKPOINT_ACTION)).toList();
+    // The broadcasts and subqueries of a micro-batch are not in the lineage of its RDD.
+    addLatestRead(executions.stream().filter(execution -> isMicroBatchOf(execution, rdds)));
     boolean canHaveCollectedRows = hasLocalRows;
     List<SQLExecutionUIData> sources = resolveCheckpoints(checkpointIds);
     for (SQLExecutionUIData execution : sources) {
@@ -198,7 +207,13 @@ final class IndirectReads {
             scanIdsOfExecutions,
             checkpointIds.stream().flatMap(scans::listAncestorScanIds),
             listBroadcastScanIds(scans, otherStages, lastSqlRddId),
-            listCollectedScanIds(scans, canHaveCollectedRows ? otherStages : List.of()))
+            listCollectedScanIds(
+                scans,
+                canHaveCollectedRows
+                    ? otherStages.stream()
+                        .filter(stage -> !stage.name().startsWith("foreach"))
+                        .toList()
+                    : List.of()))
         .flatMap(scanIds -> scanIds)
         .max(Comparator.naturalOrder())
         .flatMap(scans::findVersion)
@@ -209,6 +224,77 @@ final class IndirectReads {
           .map(rdd -> findLastEndMillis(executions, rdd).orElse(rdd.sparkContext().startTime()))
           .forEach(timeMillis -> versions.add(table.getVersionAt(timeMillis)));
     }
+    if (versions.isEmpty() && canHaveCollectedRows) {
+      addPossibleRead(executions, scans, otherStages);
+    }
+  }
+
+  /**
+   * Adds the latest read by {@code foreach}, which can return values in accumulators, or by a
+   * micro-batch with an action. Most return no rows, so the reader's own commits are no conflict.
+   */
+  private void addPossibleRead(
+      List<SQLExecutionUIData> executions, StageScans scans, List<StageData> otherStages) {
+    List<SQLExecutionUIData> rddCollects =
+        executions.stream()
+            .filter(execution -> !isMicroBatch(execution) && scansRdd(execution))
+            .filter(matchAction(COLLECT_ACTION))
+            .toList();
+    Stream<PossibleRead> executionReads =
+        executions.stream()
+            .filter(
+                execution ->
+                    isMicroBatch(execution)
+                        || FOREACH_ACTION.matcher(execution.details()).lookingAt())
+            .flatMap(
+                execution ->
+                    table.listExecutionVersions(execution).stream()
+                        .filter(
+                            version ->
+                                !isMicroBatch(execution)
+                                    || rddCollects.stream()
+                                        .anyMatch(action -> isRunningAtStart(execution, action))
+                                    || listStages(execution).anyMatch(scans::hasSqlRdd))
+                        .max(Comparator.naturalOrder())
+                        .map(version -> new PossibleRead(version, execution.description()))
+                        .stream());
+    Optional<PossibleRead> stageRead =
+        listCollectedScanIds(scans, otherStages)
+            .max(Comparator.naturalOrder())
+            .flatMap(scans::findVersion)
+            .map(version -> new PossibleRead(version, ""));
+    Stream.concat(executionReads.limit(1), stageRead.stream())
+        .max(
+            Comparator.comparing(
+                    (PossibleRead read) -> read.version() == table.head().getCurrentVersion())
+                .thenComparingLong(PossibleRead::version))
+        .filter(
+            read ->
+                OwnCommits.hasOtherChange(
+                    table.head(), read.version(), read.description()::contains))
+        .ifPresent(read -> versions.add(read.version()));
+  }
+
+  /** A sink may run {@code action} on another thread, which has another root execution. */
+  private static boolean isRunningAtStart(
+      SQLExecutionUIData microBatch, SQLExecutionUIData action) {
+    if (isInStream(action)) {
+      return action.rootExecutionId() == microBatch.executionId();
+    }
+    return action.executionId() > microBatch.executionId()
+        && (microBatch.completionTime().isEmpty()
+            || action.submissionTime()
+                <= microBatch.completionTime().get().toInstant().toEpochMilli());
+  }
+
+  /** Returns true if {@code execution} is a running micro-batch whose RDD is among {@code rdds}. */
+  private static boolean isMicroBatchOf(SQLExecutionUIData execution, Set<RDD<?>> rdds) {
+    QueryExecution running = SQLExecution.getQueryExecution(execution.executionId());
+    return running != null
+        && isMicroBatch(execution)
+        // toRdd() would execute the plan of a stream that has not called it.
+        && RddDigest.readField(running.lazyToRdd(), "tryT") instanceof Success<?> result
+        && rdds.contains((RDD<?>) result.value());
   }
 
   /** Returns the end of the last execution before {@code rdd}, whose creation has no time. */
@@ -223,16 +309,14 @@ final class IndirectReads {
 
   /** Returns the scans of those {@code stages} that can have returned rows to the driver. */
   private static Stream<Integer> listCollectedScanIds(StageScans scans, List<StageData> stages) {
-    List<StageData> candidates =
-        stages.stream().filter(stage -> !stage.name().startsWith("foreach")).toList();
     // Planning a DataFrame's RDD runs its exchanges, whose rows only a later action can return.
     int lastActionId =
-        candidates.stream()
+        stages.stream()
             .filter(stage -> !stage.details().contains(EXCHANGE_FRAME))
             .mapToInt(StageData::stageId)
             .max()
             .orElse(-1);
-    return candidates.stream()
+    return stages.stream()
         .filter(stage -> stage.stageId() <= lastActionId)
         .flatMap(scans::listScanRddIds);
   }
@@ -318,8 +402,11 @@ final class IndirectReads {
   private static boolean isOtherMicroBatch(SQLExecutionUIData execution) {
     String ownRootId =
         SparkContext.getOrCreate().getLocalProperty(SQLExecution.EXECUTION_ROOT_ID_KEY());
-    return execution.rootExecutionId() == execution.executionId()
-        && !Long.toString(execution.executionId()).equals(ownRootId);
+    return isMicroBatch(execution) && !Long.toString(execution.executionId()).equals(ownRootId);
+  }
+
+  private static boolean isMicroBatch(SQLExecutionUIData execution) {
+    return execution.rootExecutionId() == execution.executionId() && isInStream(execution);
   }
 
   private static boolean isInStream(SQLExecutionUIData execution) {

@@ -142,6 +142,7 @@ final class JobWrite implements BatchWrite {
       CommitResult result = running.committer().commitJob(request.getBaseVersion());
       // Another driver may have committed the job meanwhile.
       request.checkCommittedQuery();
+      request.initialHead().ifPresent(head -> OwnCommits.recordCommit(head, result.version()));
       // A dynamic overwrite on an earlier base has not seen the changes of other partitions.
       if (request.mode() == WriteMode.OVERWRITE
           || request.getBaseVersion() + 1 == result.version()) {

@@ -115,7 +115,7 @@ final class QueryWriter {
 
   private void executeQuery(SparkSession session, BroadcastCaches broadcastCaches) {
     CacheGuard caches = new CacheGuard(session, query);
-    broadcastCaches.checkRowCounts();
+    broadcastCaches.checkRowCounts(caches);
     DataSourceV2Relation target =
         DataSourceV2Relation.create(
             new ExecutionTable(request, caches, session, query), Option.empty(), Option.empty());

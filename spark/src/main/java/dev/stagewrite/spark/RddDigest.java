@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.apache.spark.rdd.ParallelCollectionRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 import org.apache.spark.rdd.ZippedPartitionsRDD2;
+import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.ShuffledRowRDD;
 import org.apache.spark.sql.execution.datasources.FileScanRDD;
@@ -44,6 +46,10 @@ final class RddDigest {
   /** The operations whose result can depend on how their input is partitioned. */
   private static final Set<String> PARTITION_OPERATIONS =
       Set.of("mapPartitions", "mapPartitionsWithIndex", "glom", "zipWithUniqueId");
+
+  /** The scopes in which Spark SQL calls {@code parallelize}. */
+  private static final Set<String> SQL_SCANS =
+      Set.of("LocalTableScan", "CommandResult", "Range", "Scan", "WholeStageCodegen");
 
   private RddDigest() {}
 
@@ -70,6 +76,8 @@ final class RddDigest {
     List<Integer> sliceCounts =
         rdds.stream()
             .filter(ParallelCollectionRDD.class::isInstance)
+            // Spark SQL derives the slices of its own scans from the size of the cluster.
+            .filter(rdd -> !hasScope(rdd, SQL_SCANS))
             .map(rdd -> rdd.getNumPartitions() == defaultCount ? 0 : rdd.getNumPartitions())
             .toList();
     if (sliceCounts.stream().anyMatch(count -> count != 0) && canDependOnSlices(rdds)) {
@@ -82,12 +90,19 @@ final class RddDigest {
     // PySpark's own conversions of rows call mapPartitions.
     return pythonRdds.isEmpty()
         ? rdds.stream()
-            .anyMatch(
-                rdd ->
-                    rdd.scope().isDefined()
-                        && PARTITION_OPERATIONS.contains(rdd.scope().get().name()))
+            .anyMatch(rdd -> hasScope(rdd, PARTITION_OPERATIONS) && !isRowConversion(rdd))
         : !pythonRdds.stream()
             .allMatch(rdd -> PythonDigest.isElementwise((PythonFunction) readField(rdd, "func")));
+  }
+
+  private static boolean hasScope(RDD<?> rdd, Set<String> names) {
+    return rdd.scope().isDefined() && names.contains(rdd.scope().get().name().split(" ", -1)[0]);
+  }
+
+  /** {@code Dataset.rdd} calls mapPartitions to convert each row. */
+  private static boolean isRowConversion(RDD<?> rdd) {
+    return asJava(rdd.dependencies()).stream()
+        .anyMatch(dependency -> dependency.rdd() instanceof SQLExecutionRDD);
   }
 
   /** Returns false if a micro-batch identifies {@code root} only by its batch id. */
@@ -100,6 +115,7 @@ final class RddDigest {
     ObjectDigest digest = new ObjectDigest(new TaskCodeNormalizer()::normalizeObject);
     Optional<List<Object>> definitions = findDefinitions(root, RddDigest::addSqlDefinition);
     definitions.ifPresent(values -> values.forEach(digest::addObject));
+    addSliceCounts(digest, root);
     return definitions.isPresent() && digest.isComparable()
         ? digest.formatDigest()
         : formatIdentity(root);
@@ -178,7 +194,7 @@ final class RddDigest {
     }
     if (rdd.getClass() == DataSourceRDD.class) {
       definitions.add(readField(rdd, "partitionReaderFactory"));
-      return definitions.add(rdd.partitions());
+      return definitions.add(describeSplits(rdd));
     }
     if (rdd.getClass() == ZippedPartitionsRDD2.class) {
       return definitions.add(readField(rdd, "f"));
@@ -187,6 +203,31 @@ final class RddDigest {
       return true; // The function of its parent assigns the partitions.
     }
     return rdd.getClass() == SQLExecutionRDD.class || addDefinition(rdd, definitions);
+  }
+
+  /** Iceberg plans in parallel, so the order and the grouping of its splits vary. */
+  private static Object describeSplits(RDD<?> scan) {
+    List<InputPartition> inputs = TableReads.listInputPartitions(scan).toList();
+    if (inputs.isEmpty() || !inputs.stream().allMatch(TableReads::isIcebergPartition)) {
+      return scan.partitions();
+    }
+    Set<String> taskDigests = new TreeSet<>();
+    for (InputPartition input : inputs) {
+      for (Object task :
+          (Iterable<?>)
+              TableReads.callGetter(readField(input, "taskGroup"), "tasks").orElseThrow()) {
+        ObjectDigest digest = new ObjectDigest(new TaskCodeNormalizer()::normalizeObject);
+        boolean isSplit = task.getClass().getName().endsWith(".BaseFileScanTask$SplitScanTask");
+        digest.addObject(isSplit ? readField(task, "fileScanTask") : task);
+        taskDigests.add(digest.formatDigest());
+      }
+    }
+    return new Object[] {
+      readField(inputs.get(0), "tableBroadcast"),
+      readField(inputs.get(0), "projectionString"),
+      readField(inputs.get(0), "caseSensitive"),
+      taskDigests
+    };
   }
 
   /** Scala prefixes the name of a field that an inner class reads. */

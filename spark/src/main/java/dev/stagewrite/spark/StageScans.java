@@ -40,15 +40,30 @@ final class StageScans {
 
   /** Returns the ids of the RDDs that scan the table in {@code stage}. */
   Stream<Integer> listScanRddIds(StageData stage) {
+    return findGraph(stage).stream().flatMap(this::listScanRddIds);
+  }
+
+  /** Returns true if {@code stage} computes the RDD of a DataFrame, unlike a query's own stages. */
+  boolean hasSqlRdd(StageData stage) {
+    return findGraph(stage).filter(StageScans::containsSqlRdd).isPresent();
+  }
+
+  private static boolean containsSqlRdd(RDDOperationCluster cluster) {
+    return asJava(cluster.childNodes()).stream()
+            .anyMatch(node -> node.name().equals("SQLExecutionRDD"))
+        || asJava(cluster.childClusters()).stream().anyMatch(StageScans::containsSqlRdd);
+  }
+
+  private Optional<RDDOperationCluster> findGraph(StageData stage) {
     try {
-      return listScanRddIds(
+      return Optional.of(
           session
               .sparkContext()
               .statusStore()
               .operationGraphForStage(stage.stageId())
               .rootCluster());
     } catch (NoSuchElementException e) {
-      return Stream.empty(); // Spark has dropped the stage meanwhile.
+      return Optional.empty(); // Spark has dropped the stage meanwhile.
     }
   }
 

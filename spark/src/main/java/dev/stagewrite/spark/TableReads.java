@@ -21,6 +21,7 @@ import org.apache.iceberg.SnapshotSummary;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.execution.datasources.FileScanRDD;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
@@ -55,7 +56,7 @@ record TableReads(TableIdentity identity, TableHead head) {
     long endSnapshotId = relation.options().getLong("end-snapshot-id", -1);
     long endVersion =
         endSnapshotId == -1
-            ? getVersionAt(relation.options().getLong("end-timestamp", Long.MAX_VALUE))
+            ? getLastCreatedVersion(relation.options().getLong("end-timestamp", Long.MAX_VALUE))
             : getVersion(endSnapshotId);
     return findLoadedVersion(table).map(version -> Math.min(version, endVersion)).stream();
   }
@@ -89,14 +90,23 @@ record TableReads(TableIdentity identity, TableHead head) {
     if (!(rdd instanceof DataSourceRDD)) {
       return Stream.empty();
     }
-    return Stream.of(rdd.partitions())
-        .flatMap(
-            partition -> asJava(((DataSourceRDDPartition) partition).inputPartitions()).stream())
+    return listInputPartitions(rdd)
         .findFirst()
-        .filter(input -> input.getClass().getName().endsWith(".spark.source.SparkInputPartition"))
+        .filter(TableReads::isIcebergPartition)
         .flatMap(input -> callGetter(input, "table"))
         .flatMap(this::findLoadedVersion)
         .stream();
+  }
+
+  /** Takes a DataSourceRDD. */
+  static Stream<InputPartition> listInputPartitions(RDD<?> scan) {
+    return Stream.of(scan.partitions())
+        .flatMap(
+            partition -> asJava(((DataSourceRDDPartition) partition).inputPartitions()).stream());
+  }
+
+  static boolean isIcebergPartition(InputPartition input) {
+    return input.getClass().getName().endsWith(".spark.source.SparkInputPartition");
   }
 
   /** Spark keeps only the text of an earlier execution's plan. */
@@ -112,7 +122,10 @@ record TableReads(TableIdentity identity, TableHead head) {
                 .matcher(plan)
                 .results()
                 .filter(scan -> isDataPath(scan.group(1)))
-                .map(scan -> getFileScanVersion(scan, getVersionAt(execution.submissionTime()))))
+                .map(
+                    scan ->
+                        getFileScanVersion(
+                            scan, getLastCreatedVersion(execution.submissionTime()))))
         .toList();
   }
 
@@ -175,7 +188,17 @@ record TableReads(TableIdentity identity, TableHead head) {
                 snapshot -> segments.contains(snapshot.summary().get(TableHead.JOB_ID_PROPERTY))));
   }
 
+  /** Returns the version that was current. Expiry removes the start of the snapshot log. */
   long getVersionAt(long timeMillis) {
+    return head.metadata().snapshotLog().stream()
+        .filter(entry -> entry.timestampMillis() <= timeMillis)
+        .reduce((earlier, later) -> later)
+        .map(entry -> getVersion(entry.snapshotId()))
+        .orElseGet(() -> getLastCreatedVersion(timeMillis));
+  }
+
+  /** Includes rolled-back versions, which a DataFrame from before the rollback still reads. */
+  private long getLastCreatedVersion(long timeMillis) {
     return getLatestVersion(snapshot -> snapshot.timestampMillis() <= timeMillis);
   }
 
@@ -213,7 +236,7 @@ record TableReads(TableIdentity identity, TableHead head) {
   }
 
   /** The connector's own Iceberg classes are relocated, so it cannot name those of the runtime. */
-  private static Optional<Object> callGetter(Object target, String name) {
+  static Optional<Object> callGetter(Object target, String name) {
     try {
       Method getter = target.getClass().getMethod(name);
       getter.setAccessible(true);
