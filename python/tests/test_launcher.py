@@ -118,3 +118,21 @@ def test_rebuilds_source_that_changed_during_build(tmp_path):
         )
 
     assert len((tmp_path / "builds").read_text().splitlines()) == 2
+
+
+def test_refuses_jars_of_two_releases(tmp_path):
+    (tmp_path / "bin").mkdir()
+    shutil.copy(LAUNCHER, tmp_path / "bin")
+    (tmp_path / "lib").mkdir()
+    for version in ("0.2.0", "0.3.0"):
+        (tmp_path / f"lib/stagewrite-core-{version}.jar").touch()
+
+    process = subprocess.run(
+        [tmp_path / "bin/stagewrite", "--version"],
+        env=VARIABLES | {"STAGEWRITE_CACHE": str(tmp_path / "cache")},
+        capture_output=True,
+        check=False,
+    )
+
+    assert process.returncode == 2
+    assert b"several releases" in process.stderr
