@@ -99,7 +99,17 @@ record StateCopier(
       Location copy = target.getLayout().getExpiredStatesPrefix().resolve(name);
       StateReconciler.findExpiredState(source, head, prefix.resolve(name))
           .filter(state -> state.result() != null)
-          .ifPresent(state -> writeCopy.accept(copy, state));
+          .ifPresent(
+              state -> {
+                writeCopy.accept(copy, state);
+                String jobId = requireNonNull(state.result()).jobId();
+                if (targetStates.containsKey(jobId)) {
+                  writeState(
+                      target.getLayout().getJobState(jobId),
+                      state.withIntent(null),
+                      WriteCondition.NONE);
+                }
+              });
     }
   }
 

@@ -437,7 +437,7 @@ public final class TableRepairer {
     // Of two committers' metadata for one version, cleanup keeps only the winner's manifest list.
     return result != null
         && result.version() == snapshot.sequenceNumber()
-        && store.getObject(Location.parse(snapshot.manifestListLocation())).isPresent();
+        && store.getObject(table.locateFile(snapshot.manifestListLocation())).isPresent();
   }
 
   private TableHead readHead(String value) {

@@ -25,6 +25,7 @@ import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.HashMap;
@@ -134,6 +135,39 @@ class TableCopierTest {
     }
     restoreBackup();
     assertThat(fixture.readRows()).containsExactly("a");
+  }
+
+  @Test
+  void repairOfMovedTableSendsNoRequestToItsOrigin() {
+    fixture.commitJob("first", APPEND, "a");
+    ReleasedFormat.downgradeTable(fixture);
+    for (String path : fixture.listPaths("")) {
+      fixture.table.writeFile(
+          BACKUP.resolve(path), fixture.store.readObject(TestTable.LOCATION.resolve(path)));
+    }
+    fixture.fault =
+        (operation, location, request) -> {
+          if (TestTable.LOCATION.relativize(location).isPresent()) {
+            throw TestTable.createOutage();
+          }
+          return request.get();
+        };
+
+    assertThat(new TableRepairer(openBackup()).acceptPointer(false).version()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedCopyExpiresJobWhoseSourceStateIsLost() {
+    fixture.commitJob("first", APPEND, "a");
+    TableCopier.copyTable(fixture.table, openBackup());
+    fixture.commitJob("second", APPEND, "b");
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    fixture.store.deleteObjects(List.of(fixture.table.getLayout().getJobState("first")));
+
+    TableCopier.copyTable(fixture.table, openBackup());
+
+    assertThat(new GarbageCollector(openBackup()).collectTable(false).failures()).isEmpty();
+    assertThat(new JobStateMachine(openBackup(), "first").readState().state().isExpired()).isTrue();
   }
 
   @Test
