@@ -6,6 +6,6 @@
 
 **Cause.** A location without a pointer is a prefix unless it has plans or metadata files, and `copy` writes those after the data files.
 
-**Fix.** `TableDirectories` also takes a job state for a table's marker, below and above the prefix. A copy writes one first.
+**Fix.** `TableDirectories` also looks for the state that a copy writes first, below and above the prefix. The first form took any state for a marker; a tester of the fix found that an aborted job then blocked a Parquet directory.
 
 **Test.** `InputListingTest.refusesUnfinishedCopy` had no refusal in its four cases without the fix.

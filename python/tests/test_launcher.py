@@ -99,10 +99,12 @@ def test_rebuilds_source_that_changed_during_build(tmp_path):
     shutil.copy(LAUNCHER, tmp_path / "bin")
     scripts = {
         "bin/java": "",
-        # The first build modifies a source. The delays exceed the resolution of file times.
+        # The first build modifies a source, and no build replaces a class that is newer.
+        # The delays exceed the resolution of file times.
         "mvnw": """
             sleep 0.05; [ -f builds ] || touch pom.xml; sleep 0.05
-            echo >>builds
+            [ -d core/target/classes ] || echo >>builds
+            mkdir -p core/target/classes
             mkdir -p cli/target/lib
             touch cli/target/lib/library.jar cli/target/stagewrite-cli-1.jar""",
     }

@@ -8,6 +8,7 @@ import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import java.time.Duration;
@@ -43,12 +44,14 @@ record TermContext(
    * if no state may be stored there.
    */
   Optional<Failure> abortUnopenedJob(JobEntry entry, String reason) {
+    Table table = Table.at(environment, entry.key().table());
     try {
-      new JobOpener(Table.at(environment, entry.key().table()))
-          .abortUnopenedJob(entry.key().jobId(), entry.optionsHash(), reason);
+      new JobOpener(table).abortUnopenedJob(entry.key().jobId(), entry.optionsHash(), reason);
       return Optional.empty();
     } catch (StagewriteException e) {
-      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT
+          || table.isInCatalog()
+          || new JobStateMachine(table, entry.key().jobId()).findState().isPresent()) {
         throw e;
       }
       return Optional.of(Failure.of(e));

@@ -242,6 +242,27 @@ class SubmissionOutcomeTest {
   }
 
   @Test
+  void abortThatCannotReadStateIsNotAcknowledged() throws IOException {
+    AtomicBoolean isDenied = new AtomicBoolean();
+    Coordinator coordinator =
+        cluster.startCoordinator(
+            "_cluster",
+            (operation, location) -> {
+              passGates(operation, location);
+              if (isDenied.get() && location.uri().contains("/_states/")) {
+                throw StagewriteException.ofInvalidInput("Not authorized");
+              }
+            });
+    RequestGate gate = new RequestGate(Operation.PUT, "/plans/");
+    JobSubmission submission = JobSubmission.of(createRequest());
+    coordinator.submitJob(submission);
+    gate.reached.join();
+    isDenied.set(true);
+
+    assertThatThrownBy(() -> coordinator.abortJob(submission.toKey())).hasMessage("Not authorized");
+  }
+
+  @Test
   void plansJobWhileResumedJobsRunTheirChecks() {
     Coordinator coordinator = startCoordinator();
     cluster.startWorker(2);

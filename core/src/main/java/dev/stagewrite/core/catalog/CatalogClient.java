@@ -68,6 +68,9 @@ public final class CatalogClient {
   private final CredentialRoutes credentialRoutes;
   private final Set<Location> tablesWithCredentials = ConcurrentHashMap.newKeySet();
 
+  /** The name under which the credentials of each prefix are refreshed. */
+  private final Map<Location, Location> tableOfPrefix = new ConcurrentHashMap<>();
+
   /** The directories without credentials for which a table was loaded lately. */
   private final Set<Location> requestedDirectories =
       Collections.newSetFromMap(
@@ -125,6 +128,7 @@ public final class CatalogClient {
         .forEach(
             (prefix, grant) -> {
               credentialRoutes.putGrant(prefix, grant, () -> findTable(table));
+              tableOfPrefix.put(prefix, table);
               tablesWithCredentials.add(table);
             });
     return response;
@@ -137,19 +141,23 @@ public final class CatalogClient {
 
   /**
    * Loads {@code table} unless this process has credentials for {@code files}. Those of an earlier
-   * table of that name may be for another location.
+   * table of that name may be for another location, and those of its former name are no longer
+   * refreshed.
    */
   public void loadCredentials(Location table, List<Location> files) {
-    List<Location> directories =
-        files.stream()
-            .filter(file -> !credentialRoutes.hasRoute(file))
-            .flatMap(file -> file.listAncestors().stream().limit(1))
-            .filter(directory -> !requestedDirectories.contains(directory))
-            .toList();
-    if (!hasCredentials(table) || !directories.isEmpty()) {
+    if (!hasCredentials(table)
+        || !requestedDirectories.containsAll(listUncoveredDirectories(table, files))) {
       findTable(table);
-      requestedDirectories.addAll(directories);
+      requestedDirectories.addAll(listUncoveredDirectories(table, files));
     }
+  }
+
+  private List<Location> listUncoveredDirectories(Location table, List<Location> files) {
+    return files.stream()
+        .map(Location::listAncestors)
+        .filter(prefixes -> prefixes.stream().map(tableOfPrefix::get).noneMatch(table::equals))
+        .flatMap(prefixes -> prefixes.stream().limit(1))
+        .toList();
   }
 
   private Optional<LoadTableResponse> requestTable(Location table) {

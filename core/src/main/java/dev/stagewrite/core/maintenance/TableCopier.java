@@ -63,11 +63,6 @@ public final class TableCopier {
   private static final int MANIFEST_CONCURRENCY = 8;
 
   /**
-   * Until a first copy has a pointer, an ABORTED state with this id lets {@code drop} accept it.
-   */
-  private static final String MARKER_JOB_ID = TableLayout.INSPECTION_JOB_PREFIX + "copy";
-
-  /**
    * The result of a copy.
    *
    * @param version the current version of the copy
@@ -118,7 +113,7 @@ public final class TableCopier {
     new PointerHistory(source).checkHead(Optional.of(head));
     checkTarget(head, previous, targetStates);
     if (previous == null) {
-      new JobStateMachine(target, MARKER_JOB_ID)
+      new JobStateMachine(target, TableLayout.COPY_MARKER_JOB_ID)
           .writeState(
               null,
               StateReconciler.createUnknownState(target.getEnvironment().clock().millis())
@@ -160,8 +155,8 @@ public final class TableCopier {
     }
     target.createPointerRecord(head.pointerValue());
     stateCopier.writeCommittedStates(pendingCopies);
-    if (previous == null || targetStates.containsKey(MARKER_JOB_ID)) {
-      deleteObject(target.getLayout().getJobState(MARKER_JOB_ID));
+    if (previous == null || targetStates.containsKey(TableLayout.COPY_MARKER_JOB_ID)) {
+      deleteObject(target.getLayout().getJobState(TableLayout.COPY_MARKER_JOB_ID));
     }
     long number = head.getNumber();
     copyMissingObjects(

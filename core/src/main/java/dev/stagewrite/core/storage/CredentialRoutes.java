@@ -84,10 +84,6 @@ public final class CredentialRoutes {
     route.grant = grant;
   }
 
-  public boolean hasRoute(Location location) {
-    return findRoute(location) != null;
-  }
-
   /** Returns the route of the longest prefix that contains or equals {@code location}. */
   @Nullable Route findRoute(Location location) {
     String uri = location.uri();

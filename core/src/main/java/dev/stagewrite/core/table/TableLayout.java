@@ -20,6 +20,9 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
   /** Starts the id of each job that only reads the table. */
   public static final String INSPECTION_JOB_PREFIX = "stagewrite-inspection-";
 
+  /** Until a first copy has a pointer, an ABORTED state with this id marks it as a table. */
+  public static final String COPY_MARKER_JOB_ID = INSPECTION_JOB_PREFIX + "copy";
+
   private static final String METADATA_SUFFIX = ".metadata.json";
   private static final Pattern JOB_ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 

@@ -34,6 +34,7 @@ class CatalogResponseTest {
   private static final UpdateTableRequest COMMIT = new UpdateTableRequest(List.of(), List.of());
 
   private final List<String> commitAuthorizations = new CopyOnWriteArrayList<>();
+  private final List<String> requestPaths = new CopyOnWriteArrayList<>();
   private volatile String otherFields = "";
   private volatile boolean isBusy;
   private HttpServer server;
@@ -102,8 +103,23 @@ class CatalogResponseTest {
     assertThat(loadedNames).containsExactly("new");
   }
 
+  @Test
+  void loadsTableAgainWhoseCredentialsCameWithAnotherName() {
+    otherFields = ",\"config\":{\"s3.access-key-id\":\"key\",\"s3.secret-access-key\":\"secret\"}";
+    List<Location> files = List.of(TestTable.LOCATION.resolve("data/0.parquet"));
+    client.loadCredentials(TABLE, files);
+    client.findTable(Location.parse("iceberg://lake/billing/former"));
+    requestPaths.clear();
+
+    client.loadCredentials(TABLE, files);
+    client.loadCredentials(TABLE, files);
+
+    assertThat(requestPaths).containsExactly("/v1/namespaces/billing/tables/invoices");
+  }
+
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      requestPaths.add(exchange.getRequestURI().getPath());
       boolean isCommit = exchange.getRequestMethod().equals("POST");
       if (isCommit) {
         commitAuthorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));

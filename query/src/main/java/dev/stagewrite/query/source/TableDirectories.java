@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.LocationNotAllowedException;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.TableLayout;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,9 @@ final class TableDirectories {
 
   private static final Pattern MARKER_PATTERN =
       Pattern.compile(
-          "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|_states/[^/]+/state$|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
+          "(?:^|/)(?:_delta_log/|\\.hoodie/|_spark_metadata/|_jobs/[^/]+/plans/|_states/"
+              + TableLayout.COPY_MARKER_JOB_ID
+              + "/|metadata/[^/]+\\.metadata\\.json(?:\\.gz)?$)");
 
   /** The paths below its root at which a table may have data files. */
   private static final Pattern ICEBERG_DATA_PATTERN =
@@ -140,7 +143,8 @@ final class TableDirectories {
         || findObject(store, root.resolve("metadata"), path -> path.contains(".metadata.json"))
             .isPresent()
         || findObject(store, root.resolve("_jobs"), path -> path.contains("/plans/")).isPresent()
-        || findObject(store, root.resolve("_states"), path -> path.endsWith("/state"))
+        || store
+            .headObject(new TableLayout(root).getJobState(TableLayout.COPY_MARKER_JOB_ID))
             .isPresent()) {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' at %s lies inside the Iceberg table %s, and may include uncommitted or deleted files. Give the table's location or its current metadata file, and filter in the query",

@@ -76,6 +76,7 @@ class InputListingTest extends InputTestBase {
   @ValueSource(strings = {"lake", "lake/table", "lake/table/data", "lake/table/data/job"})
   void refusesUnfinishedCopy(String prefix) throws IOException {
     fixture.writeParquet("lake/table/data/job/0.parquet", "SELECT 1 AS id");
+    fixture.writeFile("lake/table/_states/aborted-job/state", new byte[1]);
     assertThat(fixture.readRows(prefix)).hasSize(1);
     fixture.writeFile("lake/table/_states/stagewrite-inspection-copy/state", new byte[1]);
     assertInvalid(() -> fixture.openInput(prefix), "uncommitted");
