@@ -473,6 +473,41 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [three-hung-attempts](bug-three-hung-attempts.md) | Three hung attempts kept a batch from a healthy worker |
 | [timeout-at-refused-location](bug-timeout-at-refused-location.md) | A timeout or abort did not end planning at a refused location |
 | [unfinished-copy-read-as-prefix](bug-unfinished-copy-read-as-prefix.md) | A job read an unfinished copy as a prefix of Parquet files |
+| [abort-acknowledged-without-state](bug-abort-acknowledged-without-state.md) | An abort was acknowledged although a catalog's denial kept it from being stored |
+| [airflow-nested-operators](bug-airflow-nested-operators.md) | Operators in one Airflow task shared a job id |
+| [airflow-nested-retries](bug-airflow-nested-retries.md) | The retry of an overwrite inside an Airflow task failed |
+| [archive-over-earlier-release](bug-archive-over-earlier-release.md) | An archive that was extracted over 0.2.0 ran the jars of both releases |
+| [byte-stream-split](bug-byte-stream-split.md) | A fixed-length column in BYTE_STREAM_SPLIT failed a batch |
+| [catalog-partition-names](bug-catalog-partition-names.md) | Two partition fields of a catalog table had one name |
+| [columns-with-qualified-exclude](bug-columns-with-qualified-exclude.md) | COLUMNS with a qualified EXCLUDE was refused |
+| [copy-after-lost-state](bug-copy-after-lost-state.md) | A repeated copy left a backup that asked for repair |
+| [correlated-aggregates-misaligned](bug-correlated-aggregates-misaligned.md) | The aggregates of one correlated subquery saw different row orders |
+| [csv-average-rating](bug-csv-average-rating.md) | The rating `Average` hid a CSV total, and caused refusals |
+| [csv-time-range](bug-csv-time-range.md) | A CSV time range was read as a UTC offset |
+| [drop-leaves-aborted-state](bug-drop-leaves-aborted-state.md) | `drop` could leave the state of a job that it had aborted |
+| [dry-run-paused-coordinator](bug-dry-run-paused-coordinator.md) | `run --dry-run` waited for a paused coordinator |
+| [explicit-partition-values](bug-explicit-partition-values.md) | `FileMetrics.ofParquet` accepted a partition that the footer disproved |
+| [filter-below-distinct-on](bug-filter-below-distinct-on.md) | A filter ran before DISTINCT ON |
+| [job-list-omits-rewritten-state](bug-job-list-omits-rewritten-state.md) | `jobs` omitted a job whose state was being rewritten |
+| [local-order-under-in-subquery](bug-local-order-under-in-subquery.md) | A local query lost a sort below IN (subquery) |
+| [ordered-union-blocks-filters](bug-ordered-union-blocks-filters.md) | A local UNION ALL cast rows that its WHERE excluded |
+| [python-superseded-submission](bug-python-superseded-submission.md) | `get_progress` published a job that was only to be staged |
+| [renamed-input-keeps-expired-credentials](bug-renamed-input-keeps-expired-credentials.md) | A worker kept the expired credentials of an input that was swapped by renames |
+| [restore-reads-origin](bug-restore-reads-origin.md) | The repair of a moved backup of 0.1.0 needed the original store |
+| [rollup-any-value-order](bug-rollup-any-value-order.md) | any_value ignored the row order in total rows |
+| [slow-catalog-takeovers](bug-slow-catalog-takeovers.md) | A slow catalog made healthy coordinators replace each other |
+| [sorted-cte-breaks-ties-twice](bug-sorted-cte-breaks-ties-twice.md) | Each reference to a sorted CTE broke its ties anew |
+| [spark-cache-behind-two-rdds](bug-spark-cache-behind-two-rdds.md) | Spark mixed a cache with its broadcast if both were behind RDDs |
+| [spark-concurrent-cache-fill](bug-spark-concurrent-cache-fill.md) | Spark refused a constant cache that two broadcasts had filled |
+| [spark-foreach-accumulator](bug-spark-foreach-accumulator.md) | A Spark overwrite erased an append after a read into an accumulator |
+| [spark-iceberg-split-order](bug-spark-iceberg-split-order.md) | Spark refused the retry of the RDD of an Iceberg table with several manifests |
+| [spark-micro-batch-broadcast](bug-spark-micro-batch-broadcast.md) | A Spark overwrite erased an append after a stream had broadcast the table |
+| [spark-rdd-after-rollback](bug-spark-rdd-after-rollback.md) | Spark refused each overwrite after an RDD action on a restored version |
+| [spark-slices-behind-sql-rdd](bug-spark-slices-behind-sql-rdd.md) | Spark skipped a write with other slices behind a DataFrame's RDD |
+| [staged-job-after-location-change](bug-staged-job-after-location-change.md) | A job staged before `SET LOCATION` failed without a remedy |
+| [stored-check-after-catalog-rename](bug-stored-check-after-catalog-rename.md) | A stored check read an input after its table was renamed |
+| [verify-counts-deleted-rows](bug-verify-counts-deleted-rows.md) | `verify` counted the rows of delete files |
+| [wide-first-row-exceeds-memory](bug-wide-first-row-exceeds-memory.md) | Wide any_value and DISTINCT ON ran out of memory |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |
