@@ -24,3 +24,13 @@ The same measurement of `3a4d3b18`, which has those fixes, the bounded thread po
 | 4 layouts, geometric mean | 3.77, 3.66, 3.76 | 3.90, 3.37, 4.03 | 1.04 |
 
 The first two were slower in all three pairs; the layouts are within the variation. The store had one node, so replication is not measured.
+
+The same measurement of `e7354b73`, which also slices chunks by their measured size and has the guards of correlated order:
+
+| Queries | `c601b19` | `e7354b73` | Ratio of medians |
+|---|---|---|---|
+| `invoice_lines` | 1.44, 1.45, 1.45 | 1.92, 1.93, 1.98 | 1.33 |
+| 13 nightly queries, geometric mean | 1.57, 1.52, 1.40 | 1.72, 1.58, 1.50 | 1.04 |
+| 4 layouts, geometric mean | 3.72, 3.21, 3.30 | 3.51, 3.57, 3.50 | 1.06 |
+
+`invoice_lines` took about as long as at `3a4d3b18`; its ratio rose because `c601b19` was faster on this machine. The half second was not traced to a fix.
