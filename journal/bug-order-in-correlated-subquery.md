@@ -22,4 +22,3 @@ A CTE is split, not copied, so it still runs once. The binder answers what the t
 **Cost.** In single runs on a busy machine, with 300,000 lists: a local `DISTINCT ON` over `unnest` took 28 s, against 4 s in 0.2.0. Its job took 4.5 s against 2.9 s.
 
 **Still open.** The rows of an unsorted input have no sort key, so a job takes them by value: `known-issues/correlated_subquery_ignores_input_order.py`.
-The guard also leaves a subquery with `COLUMNS('pattern')`, with an `unnest` of a volatile list, or with a whole-row reference outside its select list.

@@ -34,6 +34,10 @@ public final class AggregateOrderGuard {
   private static final Pattern DISTINCT_ON_PATTERN =
       Pattern.compile("(?i)\\bDISTINCT\\s*(ON\\b|/\\*|--)");
 
+  /** The row number that {@link OrderKeyExporter} selects beside an unnest. */
+  private static final String EXPORTED_ROW_NUMBER =
+      "row_number() OVER () AS " + CorrelatedOrderGuard.KEY_PREFIX;
+
   /** Their states are lists, which a spill on one thread keeps in order. */
   private static final Pattern OTHER_ORDER_PATTERN =
       Pattern.compile("(?i)\\b(lttb|variant_group_\\w+)\\b");
@@ -42,8 +46,7 @@ public final class AggregateOrderGuard {
   private static final String ROW_NUMBER = "nextval('" + SEQUENCE_NAME + "')";
 
   /** Unlike list(x ORDER BY n), these states can spill. */
-  private static final String LIST_TEMPLATE =
-      "list_select(list(%s), list_grade_up(list(" + ROW_NUMBER + ")))";
+  private static final String LIST_TEMPLATE = "list_select(list($1), list_grade_up(list(%s)))";
 
   /**
    * Always true. A spill keeps the order of states unless the last ones use no arena, as strings of
@@ -84,7 +87,18 @@ public final class AggregateOrderGuard {
         .forEach(pivot -> calls.addAll(preparePivotCalls(trees, pivot.path("aggregates"))));
     List<ObjectNode> distinctSelects =
         listNodes(query).stream().filter(AggregateOrderGuard::selectsFirstRows).toList();
-    if (calls.isEmpty() && arenaSelects.isEmpty() && distinctSelects.isEmpty()) {
+    listNodes(query).forEach(select -> calls.addAll(listOrdinalityCalls(select)));
+    List<ObjectNode> rowNumbers =
+        listNodes(query).stream()
+            .filter(select -> !isGrouped(select))
+            .flatMap(select -> select.path("select_list").valueStream())
+            .filter(AggregateOrderGuard::isExportedRowNumber)
+            .map(ObjectNode.class::cast)
+            .toList();
+    if (calls.isEmpty()
+        && rowNumbers.isEmpty()
+        && arenaSelects.isEmpty()
+        && distinctSelects.isEmpty()) {
       return sql;
     }
     trees.keepColumnNames(query, calls);
@@ -97,9 +111,41 @@ public final class AggregateOrderGuard {
               ? trees.createExpression("$1 AND " + ARENA_CONDITION, select.get("having"))
               : trees.createExpression(ARENA_CONDITION));
     }
+    rowNumbers.forEach(call -> trees.replaceExpression(call, ROW_NUMBER));
     distinctSelects.forEach(select -> addArenaColumn(trees, select));
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
     return trees.formatQuery(query) + "\n";
+  }
+
+  /** In a correlated subquery, this window gets partitions, and numbers their rows in any order. */
+  private static boolean isExportedRowNumber(JsonNode node) {
+    return node.path("alias").asText().startsWith(CorrelatedOrderGuard.KEY_PREFIX)
+        && TreeEditor.getFunctionName(node).equals("row_number")
+        && node.path("orders").isEmpty()
+        && node.path("arg_orders").isEmpty()
+        && node.path("partitions").isEmpty();
+  }
+
+  /**
+   * Returns the calls of list() that {@link CorrelatedOrderGuard} has sorted by one integer. A key
+   * from a sort or a CTE can have another type or direction.
+   */
+  private static List<ObjectNode> listOrdinalityCalls(JsonNode select) {
+    JsonNode table = select.path("from_table");
+    return TreeEditor.listOwnNodes(select.path("select_list")).stream()
+        .filter(call -> TreeEditor.isCall(call, "list", "array_agg"))
+        .filter(call -> call.at("/order_bys/orders").size() == 1)
+        .filter(call -> getOrderColumn(call).startsWith(CorrelatedOrderGuard.KEY_PREFIX))
+        .filter(call -> !TreeEditor.isVolatile(call.path("filter")))
+        .filter(
+            unused ->
+                table.findValuesAsText("type").stream()
+                    .noneMatch(type -> type.matches("ORDER_MODIFIER|BASE_TABLE")))
+        .toList();
+  }
+
+  private static String getOrderColumn(JsonNode call) {
+    return TreeEditor.getColumnName(call.at("/order_bys/orders/0/expression"));
   }
 
   /** As {@link #ARENA_CONDITION}, for DISTINCT ON, which has no HAVING. */
@@ -125,7 +171,9 @@ public final class AggregateOrderGuard {
   }
 
   private static boolean mayNeedRewrite(String sql) {
-    return CALL_PATTERN.matcher(sql).find() || DISTINCT_ON_PATTERN.matcher(sql).find();
+    return CALL_PATTERN.matcher(sql).find()
+        || DISTINCT_ON_PATTERN.matcher(sql).find()
+        || sql.contains(EXPORTED_ROW_NUMBER);
   }
 
   static boolean isGrouped(JsonNode select) {
@@ -187,7 +235,8 @@ public final class AggregateOrderGuard {
       return;
     }
     List<JsonNode> arguments = SyntaxTrees.listArguments(call);
-    String template = findTemplate(TreeEditor.getFunctionName(call), arguments.size());
+    String orderKey = followsRowOrder(call) ? ROW_NUMBER : getOrderColumn(call);
+    String template = findTemplate(TreeEditor.getFunctionName(call), arguments.size(), orderKey);
     if (template.isEmpty()) {
       return;
     }
@@ -205,12 +254,12 @@ public final class AggregateOrderGuard {
   }
 
   /** Returns an empty text for a call that DuckDB will reject. */
-  private static String findTemplate(String function, int argumentCount) {
+  private static String findTemplate(String function, int argumentCount, String orderKey) {
     return switch (function + "/" + argumentCount) {
       case "first/1", "arbitrary/1" -> "arg_min_null($1, " + ROW_NUMBER + ")";
       case "any_value/1" -> "arg_min($1, " + ROW_NUMBER + ")";
       case "last/1" -> "arg_max_null($1, " + ROW_NUMBER + ")";
-      case "list/1", "array_agg/1" -> LIST_TEMPLATE.formatted("$1");
+      case "list/1", "array_agg/1" -> LIST_TEMPLATE.formatted(orderKey);
       default -> "";
     };
   }

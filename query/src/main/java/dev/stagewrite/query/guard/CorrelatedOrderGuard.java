@@ -21,6 +21,9 @@ import java.util.function.BiPredicate;
  * order.
  */
 final class CorrelatedOrderGuard {
+  /** Starts the name of each added column and CTE. */
+  static final String KEY_PREFIX = "stagewrite_order_";
+
   /** Identifies a query node in the copies of its tree. */
   private static final String INDEX_FIELD = "stagewrite_index";
 
@@ -99,6 +102,9 @@ final class CorrelatedOrderGuard {
       isChanged |= applyRewrite(index, this::orderCalls);
       isChanged |= applyRewrite(index, this::orderRows);
     }
+    if (isChanged && !scopes.canBind(root)) {
+      throw OrderKeyExporter.createRefusal("this subquery's stars or column aliases");
+    }
     return isChanged ? trees.formatQuery(root) + "\n" : sql;
   }
 
@@ -107,7 +113,7 @@ final class CorrelatedOrderGuard {
         && !ancestors.get(1).path("subquery_type").asText().endsWith("EXISTS");
   }
 
-  /** Rewrites one subquery in a copy of the statement, and keeps the copy if it binds. */
+  /** Rewrites one subquery in a copy of the statement, and keeps the copy if it changed. */
   private boolean applyRewrite(int index, BiPredicate<QueryScopes, ObjectNode> rewrite) {
     ObjectNode copy = root.deepCopy();
     ObjectNode query =
@@ -117,7 +123,7 @@ final class CorrelatedOrderGuard {
             .orElseThrow();
     trees.keepColumnNames(copy, List.of(query));
     QueryScopes scopes = new QueryScopes(engine, trees, inputs, copy);
-    boolean isChanged = rewrite.test(scopes, query) && scopes.canBind(copy);
+    boolean isChanged = rewrite.test(scopes, query);
     if (isChanged) {
       root = copy;
     }
@@ -125,7 +131,7 @@ final class CorrelatedOrderGuard {
   }
 
   private String createName() {
-    String name = "stagewrite_order_" + ++nameCount;
+    String name = KEY_PREFIX + ++nameCount;
     return sql.contains(name) ? createName() : name;
   }
 

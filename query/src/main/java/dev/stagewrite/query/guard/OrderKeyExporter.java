@@ -10,6 +10,7 @@ import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import java.util.ArrayList;
@@ -64,9 +65,9 @@ final class OrderKeyExporter {
         new ArrayList<>(
             hasTable && !scopes.isAggregate(query) ? exposeInputKeys(query) : List.of());
     List<JsonNode> lists = listUnnestedLists(query);
-    if (hasTable && keys.isEmpty()) {
-      // The rows have no order, but the elements of different lists must not alternate.
-      lists.forEach(list -> keys.add(createKey("hash($1)", list)));
+    if (hasTable && !lists.isEmpty()) {
+      // Rows can tie or have no keys, but the elements of different rows must not alternate.
+      keys.add(createKey("row_number() OVER ()"));
     }
     lists.stream()
         .map(list -> trees.createExpression("array_length($1)", list))
@@ -83,12 +84,6 @@ final class OrderKeyExporter {
         alias.isEmpty()
             ? table.path("table_name").asText(getFunctionName(table.path("function")))
             : alias;
-    List<ObjectNode> stars = listStars(select);
-    List<ObjectNode> rowReferences = listRowReferences(select, name);
-    if (stars.stream().anyMatch(star -> star.hasNonNull("expr"))
-        || !canExpandRows(select, rowReferences)) {
-      return List.of();
-    }
     if (isCall(table.path("function"), "json_each", "json_tree")) {
       return List.of(createKey(Sql.quoteIdentifier(name) + ".id"));
     }
@@ -102,10 +97,54 @@ final class OrderKeyExporter {
           default -> List.of();
         };
     if (!keys.isEmpty() && !hasOrdinality(table)) {
-      edits.add(() -> stars.forEach(star -> excludeKeys(star, keys)));
+      List<ObjectNode> rowReferences = listRowReferences(select, name);
+      if (!canExpandRows(select, rowReferences)) {
+        throw createRefusal("the table's name " + name + " as a value");
+      }
+      listStars(select).stream()
+          .filter(star -> selectsTable(star, name))
+          .forEach(star -> hideKeys(star, keys));
       edits.add(() -> expandRows(select, rowReferences, keys));
     }
     return keys;
+  }
+
+  /** Returns the error for rows that have an order, but no keys because of {@code construct}. */
+  static StagewriteException createRefusal(String construct) {
+    return StagewriteException.ofInvalidInput(
+        "DuckDB loses the order of rows in a correlated subquery and under a filter by a subquery, and it cannot be restored with %s. Give the aggregate, window, DISTINCT ON or LIMIT its own ORDER BY",
+        construct);
+  }
+
+  /** Returns false for the star of a struct. {@code name} is empty for an unnamed subquery. */
+  private static boolean selectsTable(JsonNode star, String name) {
+    String qualifier = star.path("relation_name").asText();
+    return qualifier.equalsIgnoreCase(name) || qualifier.matches("(?i)(unnamed_subquery\\d*)?");
+  }
+
+  /**
+   * COLUMNS with an expression accepts no EXCLUDE. A lambda has an inner star that does, so a
+   * pattern that matches a key becomes a lambda.
+   */
+  private void hideKeys(ObjectNode star, List<JsonNode> keys) {
+    JsonNode selector = star.path("expr");
+    if (!star.hasNonNull("expr")) {
+      edits.add(() -> excludeKeys(star, keys));
+    } else if (listNodes(selector).stream().noneMatch(node -> hasType(node, "STAR"))
+        && keys.stream().anyMatch(key -> selectsKey(selector, key))) {
+      JsonNode names =
+          trees
+              .createExpression("COLUMNS(lambda name: regexp_matches(name, $1))", selector)
+              .path("expr");
+      excludeKeys(names.at("/arguments/0/expression"), keys);
+      edits.add(() -> star.set("expr", names));
+    }
+  }
+
+  private boolean selectsKey(JsonNode selector, JsonNode key) {
+    String column = getColumnName(key.path("expression"));
+    return scopes.canBind(
+        trees.createQuery("SELECT COLUMNS($1) FROM (SELECT 1 AS " + column + ")", selector));
   }
 
   /** Adds the columns of {@code keys} to the EXCLUDE list of {@code star}. */
@@ -117,7 +156,8 @@ final class OrderKeyExporter {
   /** The stars of count(*) and ORDER BY ALL do not stand for the columns of the FROM clause. */
   private static List<ObjectNode> listStars(JsonNode select) {
     List<ObjectNode> nodes = new ArrayList<>(listOwnNodes(select.path("select_list")));
-    nodes.addAll(listOwnNodes(select.path("where_clause")));
+    Stream.of("/where_clause", "/having", "/qualify", "/modifiers/0/distinct_on_targets")
+        .forEach(clause -> nodes.addAll(listOwnNodes(select.at(clause))));
     List<JsonNode> countedNodes =
         nodes.stream()
             .filter(node -> getFunctionName(node).equals("count"))
@@ -157,7 +197,13 @@ final class OrderKeyExporter {
   }
 
   private static boolean canExpandRows(JsonNode select, List<ObjectNode> references) {
-    List<ObjectNode> nodes = listOwnNodes(select.path("select_list"));
+    JsonNode items = select.path("select_list");
+    List<ObjectNode> nodes = new ArrayList<>(listOwnNodes(items));
+    if (references.stream()
+        .noneMatch(
+            node -> items.valueStream().anyMatch(item -> TreeEditor.refersToAlias(node, item)))) {
+      nodes.addAll(listOwnNodes(select.path("where_clause")));
+    }
     return nodes.containsAll(references)
         && nodes.stream()
             .filter(node -> hasType(node, "LAMBDA"))
@@ -205,7 +251,7 @@ final class OrderKeyExporter {
         && (!listStars(select).isEmpty()
             || streamReferences(select, name)
                 .anyMatch(node -> getColumnName(node).equalsIgnoreCase(name)))) {
-      return List.of();
+      throw createRefusal("both %s and %s as names of one column".formatted(function, name));
     }
     String number = nameGenerator.get();
     edits.add(
@@ -294,15 +340,22 @@ final class OrderKeyExporter {
 
   /** A SELECT around {@code query} reads the keys that are among its columns. */
   private List<JsonNode> exportSortKeys(ObjectNode query, List<JsonNode> orders) {
-    if (!orders.stream()
-        .map(order -> order.path("expression"))
-        .allMatch(key -> findResultColumn(query, key).isPresent() || canSelect(query, key))) {
-      return List.of();
+    IdentityHashMap<JsonNode, JsonNode> columns = new IdentityHashMap<>();
+    for (JsonNode order : orders) {
+      JsonNode key = order.path("expression");
+      Optional<JsonNode> column = findResultColumn(query, key);
+      if (column.isPresent()) {
+        columns.put(order, column.get());
+      } else if (hasColumnsStar(key) || !hasType(query, "SELECT_NODE")) {
+        throw createRefusal("ORDER BY " + trees.formatExpression(key));
+      } else if (!canSelect(query, key)) {
+        return List.of();
+      }
     }
     List<JsonNode> addedKeys = new ArrayList<>();
     List<JsonNode> keys = new ArrayList<>();
     for (JsonNode order : orders) {
-      Optional<JsonNode> column = findResultColumn(query, order.path("expression"));
+      Optional<JsonNode> column = Optional.ofNullable(columns.get(order));
       JsonNode key =
           column.isPresent() ? replaceExpression(order, column.get()) : appendColumn(query, order);
       keys.add(key);
@@ -316,50 +369,59 @@ final class OrderKeyExporter {
   }
 
   /** Returns the sort key in terms of the result of {@code query}, if it is a position or alias. */
-  private Optional<JsonNode> findResultColumn(JsonNode query, JsonNode key) {
+  private Optional<JsonNode> findResultColumn(ObjectNode query, JsonNode key) {
     if (hasType(key, "COLLATE")) {
       return findResultColumn(query, key.path("child"))
           .map(column -> key.<ObjectNode>deepCopy().set("child", column));
     }
     if (key.at("/literal/kind").asText().equals("INTEGER")) {
-      return Optional.of(
-          trees.createExpression("#1").put("index", key.at("/literal/text").asInt()));
+      return Optional.of(createPosition(key.at("/literal/text").asInt()));
     }
-    boolean isAlias =
-        query.path("select_list").valueStream().anyMatch(item -> definesAlias(item, key));
-    return isAlias || hasType(key, "POSITIONAL_REFERENCE") || !hasType(query, "SELECT_NODE")
-        ? Optional.of(key)
-        : Optional.empty();
+    if (hasType(key, "POSITIONAL_REFERENCE")) {
+      return Optional.of(key);
+    }
+    JsonNode items = query.path("select_list");
+    // A plain star defines no names, so the binder need not try each of its columns.
+    return items.size() == 1 && isPlainStar(items.path(0)) && !hasColumnsStar(key)
+        ? Optional.empty()
+        : scopes.findKeyPosition(query, key).map(this::createPosition);
   }
 
-  private static boolean definesAlias(JsonNode item, JsonNode key) {
-    List<String> names = new ArrayList<>(List.of(item.path("alias").asText(getColumnName(item))));
-    item.path("replace_list").forEach(entry -> names.add(entry.path("key").asText()));
-    item.path("rename_list").forEach(entry -> names.add(entry.path("value").asText()));
-    return key.path("column_names").size() == 1
-        && names.stream().anyMatch(getColumnName(key)::equalsIgnoreCase);
+  private JsonNode createPosition(int position) {
+    return trees.createExpression("#1").put("index", position);
   }
 
-  /** Returns whether {@code key} is one column, and {@code select} has the same rows with it. */
-  private boolean canSelect(JsonNode select, JsonNode key) {
-    JsonNode distinct = TreeEditor.findModifier(select, "DISTINCT_MODIFIER");
-    return listOwnNodes(key).stream().noneMatch(node -> node.path("columns").asBoolean())
-        && (distinct.isMissingNode()
-            || !distinct.path("distinct_on_targets").isEmpty()
-            || select
-                .path("select_list")
-                .valueStream()
-                .filter(unused -> !TreeEditor.isVolatile(key))
-                .anyMatch(
-                    item ->
-                        TreeEditor.isSameExpression(item, key)
-                            || trees.formatExpression(item).equals("*")));
+  private boolean isPlainStar(JsonNode item) {
+    return hasType(item, "STAR") && trees.formatExpression(item).equals("*");
+  }
+
+  private static boolean hasColumnsStar(JsonNode expression) {
+    return listOwnNodes(expression).stream().anyMatch(node -> node.path("columns").asBoolean());
   }
 
   /**
-   * Returns the lists that the select list unnests in parallel; none unless the longest of them
-   * gives the number of rows.
+   * Returns whether {@code select} has the same rows with {@code key}. SQL defines no order of
+   * DISTINCT rows by other columns than theirs.
    */
+  private boolean canSelect(JsonNode select, JsonNode key) {
+    JsonNode distinct = TreeEditor.findModifier(select, "DISTINCT_MODIFIER");
+    return distinct.isMissingNode()
+        || !distinct.path("distinct_on_targets").isEmpty()
+        || (!TreeEditor.isVolatile(key)
+            && !AggregateOrderGuard.isGrouped(select)
+            && !key.findValuesAsText("class").contains("WINDOW")
+            && key.findParents("column_names").stream()
+                .allMatch(column -> selectsColumn(select, column)));
+  }
+
+  private boolean selectsColumn(JsonNode select, JsonNode column) {
+    return select
+        .path("select_list")
+        .valueStream()
+        .anyMatch(item -> TreeEditor.isSameExpression(item, column) || isPlainStar(item));
+  }
+
+  /** Returns the lists that the select list unnests in parallel. */
   private List<JsonNode> listUnnestedLists(JsonNode select) {
     List<JsonNode> lists = new ArrayList<>();
     List<ObjectNode> calls =
@@ -368,10 +430,9 @@ final class OrderKeyExporter {
             .toList();
     for (ObjectNode call : calls) {
       JsonNode[] arguments = SyntaxTrees.listArguments(call).toArray(JsonNode[]::new);
-      if (TreeEditor.isVolatile(call)
-          || listOwnNodes(call.path("arguments")).stream()
-              .anyMatch(node -> isUnnest(node) || node.path("columns").asBoolean())) {
-        return List.of();
+      if ((TreeEditor.isVolatile(call) || hasColumnsStar(call))
+          && (isCall(call, "regexp_split_to_table") || isList(call, arguments[0]))) {
+        throw createRefusal(trees.formatExpression(call) + " in a select list");
       }
       if (isCall(call, "regexp_split_to_table")) {
         lists.add(trees.createExpression("string_split_regex($1, $2)", arguments));
@@ -383,7 +444,7 @@ final class OrderKeyExporter {
           JsonNode recursiveCall =
               trees.createExpression("unnest($1, recursive := true)", arguments);
           if (calls.size() > 1 || !TreeEditor.isSameExpression(call, recursiveCall)) {
-            return List.of();
+            throw createRefusal(trees.formatExpression(call));
           }
           edits.add(() -> call.withObject("/arguments/0").set("expression", list));
           trees.keepColumnNames(select, List.of(call));

@@ -42,6 +42,7 @@ final class QueryGuards {
   boolean rewriteNode(ObjectNode node) {
     if (hasType(node, "RECURSIVE_CTE_NODE")) {
       refuseRecursiveLimit(node);
+      return materializeSortedCtes();
     }
     if (!hasType(node, "SELECT_NODE")) {
       return hasType(node, "JOIN") && rewriteRandomCalls(node.path("condition"));
@@ -52,6 +53,7 @@ final class QueryGuards {
       isChanged |= rewriteRandomCalls(node.path(clause));
     }
     isChanged |= rewritePositionalKeys(node);
+    isChanged |= rewriteArrayOrder(node);
     isChanged |= asofGuard.rewriteJoins(node, node.path("from_table"));
     isChanged |= !node.equals(root) && AggregateOrderGuard.blockFilterPushdown(trees, node);
     return rewriteDistinctUnnest(node) || isChanged;
@@ -81,6 +83,28 @@ final class QueryGuards {
     }
   }
 
+  /**
+   * Keeps DuckDB from copying a sort. {@link CteInliningGuard} would then inline no CTE, and a
+   * LIMIT would not end a recursive one.
+   */
+  private boolean materializeSortedCtes() {
+    List<String> tableNames = root.findValuesAsText("table_name");
+    List<ObjectNode> entries =
+        listNodes(root).stream()
+            .filter(
+                entry ->
+                    !TreeEditor.findModifier(entry.at("/value/query_node"), "ORDER_MODIFIER")
+                        .isMissingNode())
+            .filter(
+                entry ->
+                    tableNames.stream().filter(entry.path("key").asText()::equalsIgnoreCase).count()
+                        > 1)
+            .toList();
+    entries.forEach(
+        entry -> entry.withObject("/value").put("materialized", "CTE_MATERIALIZE_ALWAYS"));
+    return !entries.isEmpty();
+  }
+
   private static boolean mayRemoveRows(JsonNode limit) {
     return limit.hasNonNull("limit") || !limit.at("/offset/literal/text").asText().equals("0");
   }
@@ -99,6 +123,22 @@ final class QueryGuards {
         || (hasType(node, "RECURSIVE_CTE_NODE")
             && node.path("right").findValuesAsText("table_name").stream()
                 .noneMatch(node.path("cte_name").asText()::equalsIgnoreCase));
+  }
+
+  /** The parser expands the ALL of ARRAY(SELECT ... ORDER BY ALL) to the FROM clause's columns. */
+  private boolean rewriteArrayOrder(JsonNode select) {
+    JsonNode query = select.at("/from_table/subquery/node");
+    JsonNode key = query.at("/select_list/1");
+    if (query.path("select_list").size() != 2
+        || !key.path("alias").asText().startsWith("__array_internal_idx_")
+        || !trees.formatExpression(key).equals("COLUMNS(*)")) {
+      return false;
+    }
+    query.withArrayProperty("select_list").remove(1);
+    listOwnNodes(select.path("select_list")).stream()
+        .filter(node -> refersToAlias(node, key))
+        .forEach(node -> trees.replaceExpression(node, "#1"));
+    return true;
   }
 
   /** As a sort key, #n counts an unnested struct as one column, and n counts its fields. */

@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Resolves the names of one syntax tree, with the help of DuckDB's binder. */
 final class QueryScopes {
@@ -23,6 +24,7 @@ final class QueryScopes {
   private final Map<String, List<Column>> inputs;
   private final JsonNode root;
   private final IdentityHashMap<JsonNode, JsonNode> parents = new IdentityHashMap<>();
+  private final IdentityHashMap<JsonNode, Boolean> isBoundByScope = new IdentityHashMap<>();
 
   QueryScopes(Engine engine, TreeEditor trees, Map<String, List<Column>> inputs, JsonNode root) {
     this.engine = engine;
@@ -99,34 +101,79 @@ final class QueryScopes {
    * Returns false if the binder skips {@code query}, as in an unused CTE. It may then be invalid.
    */
   boolean isBound(ObjectNode query) {
-    return !canBindWith(
-        query, "modifiers", trees.createQuery("SELECT 1 ORDER BY 0").path("modifiers"));
+    // The binder skips all subqueries of a select list or none, unless a macro drops an argument.
+    JsonNode scope =
+        listAncestors(query).stream()
+            .takeWhile(
+                node ->
+                    !TreeEditor.isQuery(node)
+                        && !hasType(node, "FUNCTION")
+                        && !hasType(node, "STAR"))
+            .filter(node -> node.equals(listAncestors(node).get(0).path("select_list")))
+            .findFirst()
+            .orElse(query);
+    return isBoundByScope.computeIfAbsent(
+        scope,
+        unused ->
+            !canBindWith(
+                query, "modifiers", trees.createQuery("SELECT 1 ORDER BY 0").path("modifiers")));
   }
 
   /** Returns whether the statement binds while {@code field} of {@code node} has {@code value}. */
   boolean canBindWith(ObjectNode node, String field, JsonNode value) {
+    return bindWith(node, field, value).has("plans");
+  }
+
+  /** Returns the number of the result column of {@code query} that the sort key {@code key} is. */
+  Optional<Integer> findKeyPosition(ObjectNode query, JsonNode key) {
+    List<String> expected = PlanJson.listStructure(bindSorted(query, "$1", key));
+    for (int position = 1; ; position++) {
+      JsonNode plan = bindSorted(query, String.valueOf(position));
+      if (!plan.has("plans")) {
+        return Optional.empty();
+      }
+      if (PlanJson.listStructure(plan).equals(expected)) {
+        return Optional.of(position);
+      }
+    }
+  }
+
+  private JsonNode bindSorted(ObjectNode query, String template, JsonNode... arguments) {
+    JsonNode sorted = trees.createQuery("SELECT 1 ORDER BY " + template + " LIMIT 1", arguments);
+    return bindWith(query, "modifiers", sorted.path("modifiers"));
+  }
+
+  private JsonNode bindWith(ObjectNode node, String field, JsonNode value) {
     JsonNode original = node.replace(field, value);
-    boolean isValid = canBind(root);
+    JsonNode plan = bindQuery(root);
     if (original == null) {
       node.remove(field);
     } else {
       node.set(field, original);
     }
-    return isValid;
+    return plan;
   }
 
   boolean canBind(JsonNode query) {
+    return bindQuery(query).has("plans");
+  }
+
+  private JsonNode bindQuery(JsonNode query) {
     String sql = trees.formatQuery(query);
-    return BoundPlan.useEmptyTables(engine, inputs, () -> PlanJson.bindSql(engine, sql))
-        .has("plans");
+    return BoundPlan.useEmptyTables(engine, inputs, () -> PlanJson.bindSql(engine, sql));
   }
 
   /** Returns whether {@code select}, which has a FROM clause, aggregates its rows. */
   boolean isAggregate(ObjectNode select) {
+    boolean mayAggregate =
+        select.hasNonNull("having")
+            || Stream.of("select_list", "qualify", "modifiers")
+                .anyMatch(clause -> select.path(clause).findValue("function_name") != null);
     return AggregateOrderGuard.isGrouped(select)
-        || !canBindWith(
-            select,
-            "modifiers",
-            trees.createQuery("SELECT 1 ORDER BY #1 IS NULL").path("modifiers"));
+        || (mayAggregate
+            && !canBindWith(
+                select,
+                "modifiers",
+                trees.createQuery("SELECT 1 ORDER BY #1 IS NULL").path("modifiers")));
   }
 }

@@ -87,19 +87,33 @@ public final class QueryTranslator {
     String name = entry.path("key").asText();
     Relation relation =
         ColumnPruner.pruneRelation(translateQuery(entry.path("value").path("query_node")));
-    SharedQuery query =
-        new SharedQuery(
-            factory.createName("shared"), relation.operator(), name.startsWith("__duckdb_delim_"));
-    if (!relation.order().isEmpty() && !query.isCorrelation()) {
-      // Each reference sorts the rows itself, and all must break ties alike.
-      relation =
-          new Relation(
-              relation.operator(),
-              relation.columns(),
-              SortKey.appendColumns(relation.order(), relation.listRequiredColumns()));
+    boolean isCorrelation = name.startsWith("__duckdb_delim_");
+    if (!relation.order().isEmpty() && !isCorrelation) {
+      relation = breakTies(relation);
     }
+    SharedQuery query =
+        new SharedQuery(factory.createName("shared"), relation.operator(), isCorrelation);
     commonTables = new HashMap<>(commonTables);
     commonTables.put(name, new CommonTable(query, relation));
+  }
+
+  /**
+   * Each reference to a CTE sorts the rows itself, and all must break ties alike. The last key
+   * separates different values that compare as equal: collated text, intervals and signed zeros.
+   */
+  private Relation breakTies(Relation relation) {
+    List<String> columns = relation.listRequiredColumns();
+    String sql =
+        columns.stream()
+            .map(column -> "encode(TRY_CAST(" + column + " AS VARCHAR))")
+            .collect(Collectors.joining(", ", "SELECT hash(", ")"));
+    String hashColumn = factory.createColumn();
+    Expression hash = factory.createExpression(factory.parseQuery(sql).at("/select_list/0"));
+    return new Relation(
+        Project.addColumns(relation.operator(), Map.of(hashColumn, hash)),
+        relation.columns(),
+        SortKey.appendColumns(
+            relation.order(), Operator.mergeColumns(columns, List.of(hashColumn))));
   }
 
   /** Returns whether {@code query} reads no recursive CTE or column of an enclosing query. */

@@ -7,9 +7,12 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.JobRunner;
 import dev.stagewrite.query.guard.AggregateOrderGuard;
+import dev.stagewrite.query.guard.CteInliningGuard;
+import dev.stagewrite.query.guard.EngineGuards;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -164,10 +167,40 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           WITH latest AS (SELECT DISTINCT ON (id % 10) id FROM (FROM t ORDER BY id DESC)) SELECT count(*) AS n FROM latest WHERE id < 8993 => 3
           FROM (FROM t ORDER BY id DESC) WHERE id IN (SELECT id FROM t WHERE id % 3 = 0) LIMIT 1 => 8997
           WITH s AS (FROM t WHERE id < 5000 ORDER BY id DESC) SELECT first(id) AS id FROM s WHERE EXISTS (FROM t WHERE t.id = s.id) => 4999
+          WITH s AS (SELECT id % 2 AS k, sum(COLUMNS('id'))::BIGINT FROM t GROUP BY ALL ORDER BY id DESC) FROM s WHERE id > (SELECT 0) LIMIT 1 => 1|20250000
+          WITH s AS (SELECT *, -id AS id FROM t ORDER BY id) SELECT id FROM s WHERE id >= (SELECT min(id) FROM t) LIMIT 1 => 8999
+          SELECT count(*) AS n FROM (SELECT DISTINCT ON (COLUMNS(*)) * FROM (SELECT id % 10 AS k FROM t ORDER BY id) WHERE k >= (SELECT 0)) => 10
+          SELECT sum(x)::INT AS n FROM (SELECT unnest([1, 10, 100]) AS x FROM (FROM t ORDER BY id % 2) WHERE id > (SELECT 3) LIMIT 3) => 111
           """)
   void optimizersKeepTheSelectedRows(String sql, String expectedRow) {
     fixture.addInput("t", "SELECT range AS id FROM range(9000)", 1);
     assertRows(sql, expectedRow);
+  }
+
+  @Test
+  void sortedCteKeepsTheInliningThatEndsARecursion(@TempDir Path scratchRoot) {
+    try (Engine engine = new Engine(EngineSettings.of(scratchRoot, 1))) {
+      String sql =
+          """
+          WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r), s AS (FROM range(60) ORDER BY 1)
+          FROM (FROM r LIMIT 9) WHERE n IN (FROM s LIMIT 5) OR n + 1 IN (FROM s LIMIT 2)
+          """;
+      assertThat(
+              CteInliningGuard.enableSafeOptimizers(
+                  engine, EngineGuards.rewriteSql(engine, sql), Optimizers.ALLOWED))
+          .contains("cte_inlining");
+    }
+  }
+
+  /** The states of an aggregate with ORDER BY cannot spill. */
+  @ParameterizedTest
+  @ValueSource(strings = {"(SELECT list(x) FROM unnest(l) u(x))", "ARRAY(SELECT unnest(l))"})
+  void correlatedListHasNoSortedState(String subquery, @TempDir Path scratchRoot) {
+    try (Engine engine = new Engine(EngineSettings.of(scratchRoot, 1))) {
+      String sql =
+          EngineGuards.rewriteSql(engine, "SELECT " + subquery + " AS v FROM (SELECT [2, 1] AS l)");
+      assertThat(AggregateOrderGuard.rewriteSql(engine, sql)).doesNotContain("ORDER BY");
+    }
   }
 
   @Test

@@ -1,6 +1,10 @@
 package dev.stagewrite.query.planner;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +62,24 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
           (SELECT price FROM t WHERE id = o.id + 2000 UNION ALL SELECT -1 LIMIT 1) => if(id < 1000, 30, -1)
           ARRAY(SELECT max(price)::VARCHAR FROM t WHERE k = o.k UNION ALL SELECT unnest(stops) UNION ALL SELECT '0') => ['30'] || stops || ['0']
           (SELECT stops FROM t WHERE id = o.id + 2000 UNION ALL SELECT NULL LIMIT 1) => if(id < 1000, ['M' || id + 2000, 'Z', 'B'], NULL)
+          (SELECT list(COLUMNS('s')) FROM unnest(stops) u(s)) => stops
+          (SELECT COLUMNS('^(pri)ce') AS "\\1" FROM newest_first WHERE k = o.k LIMIT 1) => 30
+          (SELECT COLUMNS(['price']) FROM newest_first WHERE k = o.k LIMIT 1) => 30
+          (SELECT list(COLUMNS(lambda c: c <> 'x')) FROM unnest(stops) u(s)) => stops
+          (SELECT list(v) FROM (VALUES (id + 2), (id + 1)) x(v) WHERE COLUMNS('.*') > 0) => [id + 2, id + 1]
+          (SELECT list(s) FROM unnest(stops) u(s) WHERE to_json(u) <> '{"s":"Z"}') => [stops[1], 'B']
+          (SELECT list(s) FROM unnest(stops) WITH ORDINALITY u(s, n) WHERE (SELECT u IS NOT NULL)) => stops
+          (SELECT s.* FROM unnest([{a: id + 1}, {a: id}]) u(s) LIMIT 1) => id + 1
+          (SELECT list(price) FROM (SELECT price, t.id FROM t WHERE k = o.k UNION SELECT 5, -1 ORDER BY t.id DESC LIMIT 3)) => [30, 10, 20]
+          (SELECT list(price) FROM (SELECT price, id + 1 FROM t WHERE k = o.k UNION SELECT 5, -1 ORDER BY id + 1 DESC LIMIT 3)) => [30, 10, 20]
+          (SELECT list(price) FROM (FROM t WHERE k = o.k AND id <= o.id + 2000 ORDER BY COLUMNS('id') DESC LIMIT 3)) => [30, 10, 20]
+          (SELECT list(price) FROM (SELECT DISTINCT t.* FROM t WHERE k = o.k AND id <= o.id + 2000 ORDER BY id DESC LIMIT 3)) => [30, 10, 20]
+          (SELECT list(price) FROM (SELECT DISTINCT price FROM t WHERE k = o.k AND id <= o.id + 2000 ORDER BY -price LIMIT 3)) => [30, 20, 10]
+          (SELECT list(price) FROM (SELECT k, sum(COLUMNS('price')) FROM t WHERE k = o.k GROUP BY ALL ORDER BY price)) => [60]
+          (SELECT list(price) FROM (SELECT *, -price AS price FROM t WHERE k = o.k ORDER BY price)) => [30, 20, 10]
+          ARRAY(SELECT price FROM t WHERE k = o.k ORDER BY ALL DESC) => [30, 20, 10]
+          ARRAY(SELECT unnest(stops[2:]) FROM t WHERE k = o.k) => ['Z', 'B', 'Z', 'B', 'Z', 'B']
+          ARRAY(SELECT unnest(stops[2:]) FROM (FROM t ORDER BY k) WHERE k = o.k) => ['Z', 'B', 'Z', 'B', 'Z', 'B']
           """)
   void subqueryFollowsTheOrderOfItsRows(String subquery, String expected) {
     assertRows(
@@ -85,6 +107,14 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
         "true");
   }
 
+  @Test
+  void localQueryUnnestsRowsInInputOrder() {
+    String sql =
+        "SELECT DISTINCT ARRAY(SELECT unnest([price, 0]) FROM t WHERE k = o.k)::VARCHAR FROM t o";
+    assertThat(queryRows(publishRows(fixture.createRequest("FROM t")), sql))
+        .containsExactly("[20, 0, 10, 0, 30, 0]");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"FROM t", "SELECT id, max(price) AS price FROM t GROUP BY id"})
   void referencesToASortedCteBreakItsTiesAlike(String rows) {
@@ -95,6 +125,40 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
         FROM ((FROM ranked LIMIT 100) UNION ALL (FROM ranked LIMIT 200 OFFSET 100) UNION ALL (FROM ranked OFFSET 300))
         """
             .formatted(rows),
+        "3000|3000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT unnest(list_filter(stops, lambda x: random() < 2)) LIMIT 1",
+        "SELECT list(s) FROM (SELECT unnest([stops, ['A']], max_depth := 2) AS s)",
+        "SELECT list(s) FROM unnest(stops) u(s) WHERE (SELECT u IS NOT NULL)",
+        "SELECT list(unnest || s) FROM unnest(stops) s",
+        "WITH e(a, b) AS (SELECT unnest(stops)) SELECT list(a) FROM e"
+      })
+  void refusesAnOrderWithoutSortKeys(String subquery) {
+    assertThatThrownBy(
+            () -> fixture.openJob(fixture.createRequest("SELECT (" + subquery + ") AS v FROM t")))
+        .hasMessageContaining("its own ORDER BY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s COLLATE nocase",
+        "[%s COLLATE nocase]",
+        "to_days(id::INT) + to_hours(24 * (3000 - id))"
+      })
+  void referencesToASortedCteOrderEqualValuesAlike(String template) {
+    String text = "translate(lpad(bin(id), 12, '0'), '01', 'aA')";
+    assertRows(
+        """
+        WITH ranked AS (SELECT %s AS v FROM t GROUP BY id ORDER BY v)
+        SELECT count(*) AS row_count, count(DISTINCT md5(v::VARCHAR)) AS value_count
+        FROM ((FROM ranked LIMIT 100) UNION ALL (FROM ranked LIMIT 200 OFFSET 100) UNION ALL (FROM ranked OFFSET 300))
+        """
+            .formatted(template.formatted(text)),
         "3000|3000");
   }
 }
