@@ -48,6 +48,9 @@ public final class AggregateOrderGuard {
   /** Unlike list(x ORDER BY n), these states can spill. */
   private static final String LIST_TEMPLATE = "list_select(list($1), list_grade_up(list(%s)))";
 
+  private static final String STRING_TEMPLATE =
+      "list_aggregate(CAST(" + LIST_TEMPLATE + " AS VARCHAR[]), 'string_agg', %s)";
+
   /**
    * Always true. A spill keeps the order of states unless the last ones use no arena, as strings of
    * up to 12 bytes do not. This gives each group a longer one, and needs no memory for each row.
@@ -95,7 +98,15 @@ public final class AggregateOrderGuard {
             .filter(AggregateOrderGuard::isExportedRowNumber)
             .map(ObjectNode.class::cast)
             .toList();
+    List<ObjectNode> sortedCalls =
+        listNodes(query).stream()
+            .filter(
+                call ->
+                    getOrderColumn(call).startsWith(CorrelatedOrderGuard.KEY_PREFIX)
+                        && !calls.contains(call))
+            .toList();
     if (calls.isEmpty()
+        && sortedCalls.isEmpty()
         && rowNumbers.isEmpty()
         && arenaSelects.isEmpty()
         && distinctSelects.isEmpty()) {
@@ -111,6 +122,9 @@ public final class AggregateOrderGuard {
               ? trees.createExpression("$1 AND " + ARENA_CONDITION, select.get("having"))
               : trees.createExpression(ARENA_CONDITION));
     }
+    // The exported keys can tie, and all calls must then see one order.
+    sortedCalls.forEach(
+        call -> call.withArray("/order_bys/orders").add(createRowOrder(trees).at("/orders/0")));
     rowNumbers.forEach(call -> trees.replaceExpression(call, ROW_NUMBER));
     distinctSelects.forEach(select -> addArenaColumn(trees, select));
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
@@ -127,20 +141,25 @@ public final class AggregateOrderGuard {
   }
 
   /**
-   * Returns the calls of list() that {@link CorrelatedOrderGuard} has sorted by one integer. A key
-   * from a sort or a CTE can have another type or direction.
+   * Returns the calls of list() and string_agg() that {@link CorrelatedOrderGuard} has sorted by
+   * one integer. A key from a sort or a CTE can have another type or direction.
    */
   private static List<ObjectNode> listOrdinalityCalls(JsonNode select) {
     JsonNode table = select.path("from_table");
     return TreeEditor.listOwnNodes(select.path("select_list")).stream()
-        .filter(call -> TreeEditor.isCall(call, "list", "array_agg"))
+        .filter(
+            call -> TreeEditor.getFunctionName(call).matches("list|array_agg|" + STRING_FUNCTIONS))
         .filter(call -> call.at("/order_bys/orders").size() == 1)
+        .filter(
+            call ->
+                call.path("arguments").size() == 1
+                    || call.at("/arguments/1/expression/literal/kind").asText().equals("STRING"))
         .filter(call -> getOrderColumn(call).startsWith(CorrelatedOrderGuard.KEY_PREFIX))
         .filter(call -> !TreeEditor.isVolatile(call.path("filter")))
         .filter(
             unused ->
-                table.findValuesAsText("type").stream()
-                    .noneMatch(type -> type.matches("ORDER_MODIFIER|BASE_TABLE")))
+                table.findValue("table_name") == null
+                    && table.findValues("orders").stream().allMatch(JsonNode::isEmpty))
         .toList();
   }
 
@@ -227,11 +246,9 @@ public final class AggregateOrderGuard {
 
   private static void rewriteCall(TreeEditor trees, ObjectNode call) {
     if (TreeEditor.isVolatile(call.path("filter"))
-        || TreeEditor.getFunctionName(call).matches(STRING_FUNCTIONS)) {
+        || (TreeEditor.getFunctionName(call).matches(STRING_FUNCTIONS) && followsRowOrder(call))) {
       // Two lists would evaluate the filter twice, and a PIVOT has no HAVING for ARENA_CONDITION.
-      call.set(
-          "order_bys",
-          trees.createExpression("list(1 ORDER BY " + ROW_NUMBER + ")").get("order_bys"));
+      call.set("order_bys", createRowOrder(trees));
       return;
     }
     List<JsonNode> arguments = SyntaxTrees.listArguments(call);
@@ -253,6 +270,10 @@ public final class AggregateOrderGuard {
     TreeEditor.replaceNode(call, replacement);
   }
 
+  private static JsonNode createRowOrder(TreeEditor trees) {
+    return trees.createExpression("list(1 ORDER BY " + ROW_NUMBER + ")").get("order_bys");
+  }
+
   /** Returns an empty text for a call that DuckDB will reject. */
   private static String findTemplate(String function, int argumentCount, String orderKey) {
     return switch (function + "/" + argumentCount) {
@@ -260,6 +281,10 @@ public final class AggregateOrderGuard {
       case "any_value/1" -> "arg_min($1, " + ROW_NUMBER + ")";
       case "last/1" -> "arg_max_null($1, " + ROW_NUMBER + ")";
       case "list/1", "array_agg/1" -> LIST_TEMPLATE.formatted(orderKey);
+      case "string_agg/1", "group_concat/1", "listagg/1" ->
+          STRING_TEMPLATE.formatted(orderKey, "','");
+      case "string_agg/2", "group_concat/2", "listagg/2" ->
+          STRING_TEMPLATE.formatted(orderKey, "$2");
       default -> "";
     };
   }

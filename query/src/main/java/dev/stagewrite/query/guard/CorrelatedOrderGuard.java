@@ -225,9 +225,22 @@ final class CorrelatedOrderGuard {
     if (keys.isEmpty()) {
       return false;
     }
+    // With an ORDER BY, last() returns the first of the rows that tie. Elements never tie.
+    List<ObjectNode> lastCalls =
+        calls.stream()
+            .filter(call -> TreeEditor.isCall(call, "last"))
+            .filter(
+                unused ->
+                    !hasType(select.path("from_table"), "TABLE_FUNCTION")
+                        && scopes.isCorrelated(select))
+            .toList();
     trees.keepColumnNames(select, calls);
     exporter.applyEdits();
     calls.forEach(call -> orderCall(call, keys));
+    for (ObjectNode call : lastCalls) {
+      TreeEditor.renameFunction(call, "list");
+      trees.replaceExpression(call, "list_extract($1, -1)", call);
+    }
     return true;
   }
 

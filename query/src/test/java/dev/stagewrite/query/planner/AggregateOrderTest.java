@@ -171,6 +171,7 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           WITH s AS (SELECT *, -id AS id FROM t ORDER BY id) SELECT id FROM s WHERE id >= (SELECT min(id) FROM t) LIMIT 1 => 8999
           SELECT count(*) AS n FROM (SELECT DISTINCT ON (COLUMNS(*)) * FROM (SELECT id % 10 AS k FROM t ORDER BY id) WHERE k >= (SELECT 0)) => 10
           SELECT sum(x)::INT AS n FROM (SELECT unnest([1, 10, 100]) AS x FROM (FROM t ORDER BY id % 2) WHERE id > (SELECT 3) LIMIT 3) => 111
+          SELECT DISTINCT [first(id), last(id)] = list_select(list(id), [1, count(*)]) AS is_aligned FROM (FROM t ORDER BY id % 2) WHERE id >= (SELECT 0) GROUP BY id % 2 => true
           """)
   void optimizersKeepTheSelectedRows(String sql, String expectedRow) {
     fixture.addInput("t", "SELECT range AS id FROM range(9000)", 1);
@@ -194,7 +195,12 @@ class AggregateOrderTest extends GuardedQueryTestBase {
 
   /** The states of an aggregate with ORDER BY cannot spill. */
   @ParameterizedTest
-  @ValueSource(strings = {"(SELECT list(x) FROM unnest(l) u(x))", "ARRAY(SELECT unnest(l))"})
+  @ValueSource(
+      strings = {
+        "(SELECT list(x) FROM unnest(l) u(x))",
+        "(SELECT string_agg(x) FROM unnest(l) u(x))",
+        "ARRAY(SELECT unnest(l))"
+      })
   void correlatedListHasNoSortedState(String subquery, @TempDir Path scratchRoot) {
     try (Engine engine = new Engine(EngineSettings.of(scratchRoot, 1))) {
       String sql =

@@ -80,6 +80,9 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
           ARRAY(SELECT price FROM t WHERE k = o.k ORDER BY ALL DESC) => [30, 20, 10]
           ARRAY(SELECT unnest(stops[2:]) FROM t WHERE k = o.k) => ['Z', 'B', 'Z', 'B', 'Z', 'B']
           ARRAY(SELECT unnest(stops[2:]) FROM (FROM t ORDER BY k) WHERE k = o.k) => ['Z', 'B', 'Z', 'B', 'Z', 'B']
+          (SELECT first(id) <> last(id) FROM (FROM t WHERE k = o.k ORDER BY k)) => true
+          (SELECT last(id) = list(id)[-1] FROM (SELECT -1 AS id UNION ALL SELECT id FROM t WHERE k = o.k)) => true
+          (SELECT [string_agg(v), listagg(v, NULL), string_agg(v, '') FILTER (v IS NULL), string_agg(v) FILTER (v < 0)] FROM unnest([id, NULL, 0]) u(v)) => [id || ',0', NULL, NULL, NULL]
           """)
   void subqueryFollowsTheOrderOfItsRows(String subquery, String expected) {
     assertRows(
@@ -111,7 +114,12 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
   void localQueryUnnestsRowsInInputOrder() {
     String sql =
         "SELECT DISTINCT ARRAY(SELECT unnest([price, 0]) FROM t WHERE k = o.k)::VARCHAR FROM t o";
-    assertThat(queryRows(publishRows(fixture.createRequest("FROM t")), sql))
+    assertThat(
+            queryRows(
+                publishRows(
+                    fixture.createRequest(
+                        "SELECT range % 1000 AS k, [20, 10, 30][range // 1000 + 1] AS price FROM range(3000)")),
+                sql))
         .containsExactly("[20, 0, 10, 0, 30, 0]");
   }
 
