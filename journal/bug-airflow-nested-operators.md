@@ -1,13 +1,27 @@
 # Operators in one Airflow task shared a job id
 
-**Found by** an independent tester (a model) of the fixes of the clients.
+**Found by** an independent tester (a model) of the fixes of the clients. Another one, of the fixes of Spark and Airflow, found the regressions of the first fix.
 
 **Symptom.** A `@task` appended three versions of a staging file with three operators, and succeeded with the rows of only the first.
 
-**Cause.** The job id had only the id of the enclosing task.
+**Cause.** The job id has only the id of the enclosing task, so each later operator took itself for a retry of the first.
 
-**Fix.** It also has the operator's `task_id`. A task instance that has jobs under the id of release 0.2.0 keeps that id, so that a clear does not append again.
+**First fix, withdrawn (30d8d8f3).** The job id also had the operator's `task_id`. A retry or a clear then appended again whenever that suffix changed:
+after the upgrade for an operator in a callback or a subclass, after a `@task` was renamed or replaced by its operator, and with a map index or a try number in the `task_id`.
 
-**Cost.** An operator whose `task_id` changes between tries appends again.
+**Rejected.** A suffix by the order of the writes: a retry that omits or reorders items would silently skip some and repeat others.
 
-**Test.** `test_operators_of_one_task_append_once_each` failed without the fix. `test_nested_append_finds_job_of_enclosing_task` covers the upgrade.
+**Fix.** Job ids are those of release 0.2.0. A try records the jobs that it has reported, and fails a write that resolves to one of them, unless the write is repeatable.
+The record has the cluster's table location, so another spelling is recognized. It also lets a second overwrite follow a clear, which failed with "retries were reduced".
+
+**Cost.** A task cannot append to one table twice. With default options, release 0.2.0 could not either.
+A task that executes its committed append again within one try now fails; release 0.2.0 skipped it.
+
+**Open.** The record is in the memory of one try. If a retry omits the committed item, and its first operator has the same query with other rows in the staging file,
+it writes nothing and logs a warning. So does an operator in another process. That equals the clear of an append whose input has changed, which must write nothing.
+`test_retry_appends_next_item_with_same_query` is its expected failure.
+If a task is split into tasks with new ids and the same query, and an old run is cleared, each counts as the renamed task and writes nothing
+(`test_split_task_appends_next_item_with_same_query`). Keeping the old id for the first of them avoids that.
+
+**Test.** `test_job_id_omits_task_id_of_nested_operator` fails with the first fix. `test_refuses_second_append_of_try` and `test_try_overwrites_table_several_times` fail without the record.
+`test_refuses_second_append_of_one_task` replaces the first fix's test, which expected three appends.

@@ -63,12 +63,14 @@ def load(mode, item_count):
     for item in range(item_count):
         pathlib.Path(table.removeprefix("file://") + ".csv").write_text(f"id\\n{item}\\n")
         query = {"sql": "FROM staged", "inputs": {"staged": table + ".csv"}} if mode == "append" else {"sql": "SELECT 1 AS id"}
-        StagewriteOperator(task_id=f"write_{item}", conn_id="stagewrite", mode=mode, table=table, **query).execute(context)
+        StagewriteOperator(task_id=f"write_{item}_{context['ti'].try_number}", conn_id="stagewrite", mode=mode, table=table, **query).execute(context)
     if context["ti"].try_number == 1:
         raise RuntimeError("try_number=1 fails after its commits")
 
 with DAG("nested_appends"):
     load("append", 3)
+with DAG("nested_append"):
+    load("append", 1)
 with DAG("nested_overwrite"):
     load("overwrite", 1)
 """
@@ -316,11 +318,23 @@ def test_operator_without_dag_inside_task(airflow, cluster, tmp_path):
     assert sorted(cluster.read_rows(tmp_path / "items")) == [[0], [1], [2]]
 
 
-def test_operators_of_one_task_append_once_each(airflow, cluster, tmp_path):
+def test_refuses_second_append_of_one_task(airflow, cluster, tmp_path):
     run = DagRun(airflow, "nested_appends", "2025-01-13", tmp_path)
 
+    assert run.await_tasks() == {"load": ("failed", 1)}
+    assert "second write to its own task" in run.read_log("load", 1)
+    assert cluster.read_rows(tmp_path / "append") == [[0]]
+
+
+def test_job_id_omits_task_id_of_nested_operator(airflow, cluster, client, tmp_path):
+    run = DagRun(airflow, "nested_append", "2025-01-16", tmp_path)
+
     assert run.await_tasks() == {"load": ("success", 2)}
-    assert sorted(cluster.read_rows(tmp_path / "append")) == [[0], [1], [2]]
+    assert cluster.read_rows(tmp_path / "append") == [[0]]
+    attempt = TaskAttempt(["nested_append", "load", "2025-01-16"], 0, False)
+    assert client.list_job_ids(f"file://{tmp_path}/append") == [
+        attempt.format_job_id(0)
+    ]
 
 
 def test_nested_overwrite_uses_retries_of_its_task(airflow, client, tmp_path):

@@ -241,6 +241,55 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+def start_try(attempt):
+    return replace(attempt, reported_jobs=[])
+
+
+def stage_item(table, directory, item):
+    file = directory / "staged.csv"
+    file.write_text(f"id\n{item}\n")
+    inputs = {"staged": f"file://{file}"}
+    return Query(table=table, mode="append", sql="FROM staged", inputs=inputs)
+
+
+@pytest.mark.parametrize("should_republish", [None, True])
+@pytest.mark.parametrize("row_count", [1, 2])
+def test_refuses_second_append_of_try(client, tmp_path, should_republish, row_count):
+    table = f"file://{tmp_path}/items"
+    attempt = start_try(INITIAL)
+    publish_task(client, create_query(table, "append", 1), attempt, should_republish)
+    query = create_query(f"file://{tmp_path}//items/", "append", row_count)
+    with pytest.raises(stagewrite.InvalidInputError, match="its own task"):
+        publish_task(client, query, attempt, should_republish)
+    assert list_row_counts(client, table) == [1]
+
+
+def test_try_appends_to_two_tables(client, table):
+    tables = (table, f"{table}_audit")
+    for attempt in map(start_try, (INITIAL, CLEARED)):
+        for location in tables:
+            publish_task(client, create_query(location, "append", 1), attempt, None)
+    assert [list_row_counts(client, location) for location in tables] == [[1], [1]]
+
+
+def test_try_overwrites_table_several_times(client, table):
+    for attempt in map(start_try, (INITIAL, CLEARED)):
+        for row_count in (1, 2, 2):
+            publish_task(
+                client, create_query(table, "overwrite", row_count), attempt, None
+            )
+    assert list_row_counts(client, table) == [1, 2, 1, 2]
+
+
+@expect_failure("It equals a clear of the first append after its input has changed")
+def test_retry_appends_next_item_with_same_query(client, table, tmp_path):
+    for item in (1, 20):
+        publish_task(
+            client, stage_item(table, tmp_path, item), start_try(INITIAL), None
+        )
+    assert list_row_counts(client, table) == [1, 2]
+
+
 def rename_task(attempt):
     task_key = ("nightly", "renamed", TASK_KEY[2])
     return replace(attempt, task_key=task_key, removed_task_keys=[TASK_KEY])
@@ -254,6 +303,16 @@ def test_clear_of_renamed_task_appends_nothing(client, table, map_index):
     progress = publish_once(client, query, rename_task(attempt))
     assert list_row_counts(client, table) == [1]
     assert progress.is_already_committed
+
+
+@expect_failure("Each new task may be the removed task under another name")
+def test_split_task_appends_next_item_with_same_query(client, table, tmp_path):
+    publish_task(client, stage_item(table, tmp_path, 1), start_try(INITIAL), None)
+    for item in (1, 20):
+        task_key = ("nightly", f"load_{item}", TASK_KEY[2])
+        attempt = start_try(replace(rename_task(INITIAL), task_key=task_key))
+        publish_task(client, stage_item(table, tmp_path, item), attempt, None)
+    assert list_row_counts(client, table) == [1, 2]
 
 
 def test_refuses_shifted_map_index_of_renamed_task(client, table):

@@ -13,11 +13,14 @@ from stagewrite import scheduling
 from stagewrite.client import Client
 from stagewrite.errors import StagewriteError
 from stagewrite.query import Query, WriteMode
+from stagewrite.responses import JobKey
 
 # The template variables whose values are the same for every map index of a run.
 _RUN_VARIABLE = re.compile(
     r"(ds|ts|data_interval)(_\w+)?|logical_date|run_id|dag_run|var|macros"
 )
+# Keyed by task instance id and try number, because dag.test() runs all in one process.
+_REPORTED_JOBS_BY_TRY: dict[tuple[str, int], list[JobKey]] = {}
 
 
 class StagewriteOperator(BaseOperator):
@@ -148,16 +151,12 @@ class StagewriteOperator(BaseOperator):
     def _describe_attempt(self, context: Context) -> scheduling.TaskAttempt:
         instance = context["ti"]
         is_mapped = instance.map_index is not None and instance.map_index >= 0
-        task = context["task"]
-        task_key = [instance.dag_id, instance.task_id, instance.run_id]
-        # Another task, such as a @task function, may execute several operators.
-        has_own_jobs = isinstance(task, StagewriteOperator)
-        is_nested = not has_own_jobs or self.task_id != instance.task_id
-        suffix = f"/{self.task_id}" if is_nested else ""
+        # Another task, such as a @task function, may execute this operator.
+        retry_count = getattr(context["task"], "retries", 0) or 0
         # max_tries starts as retries. Only a clear changes it, to try_number + retries.
-        cleared_try_number = instance.max_tries - (getattr(task, "retries", 0) or 0)
+        cleared_try_number = instance.max_tries - retry_count
         return scheduling.TaskAttempt(
-            [instance.dag_id, instance.task_id + suffix, instance.run_id],
+            [instance.dag_id, instance.task_id, instance.run_id],
             generation=instance.max_tries,
             is_first_after_clear=0 < cleared_try_number == instance.try_number - 1,
             map_index=instance.map_index if is_mapped else None,
@@ -165,10 +164,11 @@ class StagewriteOperator(BaseOperator):
             has_common_sql=is_mapped and self._has_common_sql(context),
             removed_task_keys=[
                 [instance.dag_id, task_id, instance.run_id]
-                for removed_id in self._list_removed_task_ids(context)
-                for task_id in sorted({removed_id, removed_id + suffix})
+                for task_id in self._list_removed_task_ids(context)
             ],
-            enclosing_task_key=None if has_own_jobs else task_key,
+            reported_jobs=_REPORTED_JOBS_BY_TRY.setdefault(
+                (str(instance.id), instance.try_number), []
+            ),
         )
 
     def _has_common_sql(self, context: Context) -> bool:

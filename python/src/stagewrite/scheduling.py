@@ -10,14 +10,14 @@ import json
 import re
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from os.path import commonprefix
 
 from stagewrite.client import Client
 from stagewrite.errors import AuthenticationError, InvalidInputError, StagewriteError
 from stagewrite.query import Query
-from stagewrite.responses import JobComparison, JobProgress
+from stagewrite.responses import JobComparison, JobKey, JobProgress
 
 # Airflow's max_map_length is 1024 by default.
 _MAP_INDEX_LIMIT = 100_000
@@ -51,8 +51,9 @@ class TaskAttempt:
         has_common_sql: Whether every map index has the same SQL.
         removed_task_keys: The keys of the run's tasks that its DAG no longer has.
             Any of them may be this task under an earlier name.
-        enclosing_task_key: The key of the task that executes this operator, if that
-            is another one. Release 0.2.0 stored the operator's jobs under it.
+        reported_jobs: The committed job of each write that this try has finished.
+            All writes of a try share this list, because they share their job ids.
+            None if the task writes only once.
     """
 
     task_key: Sequence[str]
@@ -63,7 +64,11 @@ class TaskAttempt:
     is_first_try: bool = False
     has_common_sql: bool = False
     removed_task_keys: Sequence[Sequence[str]] = ()
-    enclosing_task_key: Sequence[str] | None = None
+    reported_jobs: list[JobKey] | None = None
+
+    def has_reported_job(self, key: JobKey) -> bool:
+        """Return whether an earlier write of this try has returned the job `key`."""
+        return key in (self.reported_jobs or ())
 
     def format_job_id(self, index: int) -> str:
         """Return the id of the task's job with this `index`.
@@ -101,7 +106,6 @@ def publish_task(
     client: Client, query: Query, attempt: TaskAttempt, should_republish: bool | None
 ) -> JobProgress:
     """Publish `query`. By default, a clear repeats only an idempotent query."""
-    attempt = _resolve_task_key(client, query.table, attempt)
     if should_republish is None:
         # Only the cluster recognizes the table under another name.
         should_republish = is_idempotent(query) and not (
@@ -110,22 +114,23 @@ def publish_task(
             and client.reads_own_table(query)
         )
     publish_query = publish_generation if should_republish else publish_once
-    return publish_query(client, query, attempt)
+    progress = publish_query(client, query, attempt)
+    if progress.phase != "COMMITTED" or attempt.reported_jobs is None:
+        return progress
+    # The append precedes the count, so of two threads at least one counts the other.
+    attempt.reported_jobs.append(progress.key)
+    if attempt.reported_jobs.count(progress.key) > 1 and not (
+        should_republish and _is_repeatable(client, query)
+    ):
+        raise _create_second_write_error(progress.key)
+    return progress
 
 
-def _resolve_task_key(client: Client, table: str, attempt: TaskAttempt) -> TaskAttempt:
-    """Return an attempt that finds the jobs under `attempt.enclosing_task_key`."""
-    if attempt.enclosing_task_key is None:
-        return attempt
-    enclosing_attempt = replace(attempt, task_key=attempt.enclosing_task_key)
-    if _list_jobs(client, table, enclosing_attempt):
-        return enclosing_attempt
-    if attempt.map_index is None:
-        return attempt
-    # Another map index may have published this query under that key.
-    return replace(
-        attempt,
-        removed_task_keys=[*attempt.removed_task_keys, attempt.enclosing_task_key],
+def _create_second_write_error(key: JobKey) -> InvalidInputError:
+    return InvalidInputError(
+        f"This try has already written {key.table} as job {key.job_id!r}. Its second "
+        "write was not published, because a retry could not distinguish the two. Move "
+        "the second write to its own task, or roll that job back and use one query"
     )
 
 
@@ -145,7 +150,8 @@ def publish_generation(
     job_id = next(job_ids)
     if (
         attempt.is_first_after_clear
-        and _abort_existing_job(client, query.table, job_id) is not None
+        and (outcome := _abort_existing_job(client, query.table, job_id)) is not None
+        and not attempt.has_reported_job(outcome.key)
     ):
         raise InvalidInputError(
             f"Job {job_id!r} belongs to a try before the clear, because the task's "
@@ -165,6 +171,8 @@ def publish_generation(
             if outcome.phase == "ROLLED_BACK" and not is_run_recreated:
                 return outcome
             if outcome.result is not None and not _is_repeatable(client, query):
+                if attempt.has_reported_job(outcome.key):
+                    raise _create_second_write_error(outcome.key)
                 raise InvalidInputError(
                     f"Job {job_id!r} published version {outcome.result.version} with "
                     "other options or inputs, and this try may be a retry or a clear. "
@@ -196,21 +204,21 @@ def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgr
             break
         # An abort leaves a committed job as it is, and reports a later rollback.
         if client.abort_job(query.table, job_id).phase == "COMMITTED":
-            return _report_commit(client, query, job_id)
+            return _report_commit(client, query, attempt, job_id)
     # publish_generation, which skips indexes, may have run this task before.
     for other_id in stored_ids:
         if (
             other_id != job_id
             and client.abort_job(query.table, other_id).phase == "COMMITTED"
         ):
-            return _report_commit(client, query, other_id)
+            return _report_commit(client, query, attempt, other_id)
     for map_index, other_id in _list_task_jobs(
         client, query.table, attempt.removed_task_keys
     ):
         if map_index == attempt.map_index and _has_published_rows(
             client, query, other_id, has_common_sql=False
         ):
-            return _report_commit(client, query, other_id)
+            return _report_commit(client, query, attempt, other_id)
     progress = _stage_job(client, query, job_id)
     if progress.phase == "STAGED":
         # This job is stored, so of two concurrent indexes at least one lists the other.
@@ -312,11 +320,16 @@ def _commit_job(
         raise
 
 
-def _report_commit(client: Client, query: Query, job_id: str) -> JobProgress:
+def _report_commit(
+    client: Client, query: Query, attempt: TaskAttempt, job_id: str
+) -> JobProgress:
     """Return the outcome of a committed job, which must have the options of `query`."""
     try:
         return client.run_job(query, job_id, show_progress=False)
     except InvalidInputError as error:
+        key = client.get_progress(query.table, job_id).key
+        if attempt.has_reported_job(key):
+            raise _create_second_write_error(key) from error
         raise InvalidInputError(
             f"An earlier try published job {job_id!r}, and this try cannot repeat it: "
             f"{error}. To publish this query, roll that version back and clear the task"
