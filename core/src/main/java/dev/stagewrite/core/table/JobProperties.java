@@ -59,8 +59,23 @@ public record JobProperties(TableHead head) {
   }
 
   static List<String> listStatePaths(TableMetadata metadata) {
+    if (hasCopiedProperties(metadata)) {
+      return List.of();
+    }
     String value = metadata.properties().getOrDefault(STATE_PATHS_PROPERTY, "[]");
     return List.of(Json.decodeValue(value.getBytes(UTF_8), String[].class));
+  }
+
+  /** Each commit sets the paths together with a job's property, which has the table's UUID. */
+  private static boolean hasCopiedProperties(TableMetadata metadata) {
+    List<String> results =
+        metadata.properties().entrySet().stream()
+            .filter(property -> property.getKey().startsWith(TableHead.JOB_PROPERTY_PREFIX))
+            .map(Map.Entry::getValue)
+            .filter(result -> result.contains('"' + UUID_FIELD + '"'))
+            .toList();
+    return !results.isEmpty()
+        && results.stream().noneMatch(result -> result.contains('"' + metadata.uuid() + '"'));
   }
 
   /** Returns the properties that the commit of a job with {@code result} sets. */

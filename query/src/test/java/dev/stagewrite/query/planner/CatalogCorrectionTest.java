@@ -35,6 +35,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Schema;
@@ -183,6 +184,37 @@ class CatalogCorrectionTest {
           .singleElement()
           .asString()
           .contains("delete-1.parquet");
+    }
+  }
+
+  @Test
+  void copiedPropertiesDoNotRebindInputOfStoredCheck() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Table invoices = createTable(catalog);
+      runCheckedJob(
+          QueryRequest.of("first", LOCATION, "SELECT 1 AS id, 0 AS amount", Map.of())
+              .withMode(WriteMode.APPEND));
+      invoices.refresh();
+      catalog
+          .backend
+          .buildTable(TableIdentifier.of("billing", "refunds"), invoices.schema())
+          .withProperties(invoices.properties())
+          .withProperty(
+              "stagewrite.check.known", "FROM t WHERE id NOT IN (SELECT id FROM invoices)")
+          .create();
+      IntFunction<CommitResult> appender =
+          id ->
+              runCheckedJob(
+                  QueryRequest.of(
+                          "refund" + id,
+                          Location.parse("iceberg://lake/billing/refunds"),
+                          "SELECT " + id + " AS id, 0 AS amount",
+                          Map.of("invoices", List.of(LOCATION)))
+                      .withMode(WriteMode.APPEND));
+
+      assertFailure(() -> appender.apply(-1), ErrorCode.VERIFICATION_MISMATCH, "NOT IN");
+      assertThat(appender.apply(1).rowCount()).isEqualTo(1);
+      assertFailure(() -> appender.apply(-2), ErrorCode.VERIFICATION_MISMATCH, "NOT IN");
     }
   }
 
