@@ -214,6 +214,15 @@ class CsvMisreadTest extends InputTestBase {
   }
 
   @Test
+  void refusesTotalBelowGroupAverages() {
+    String rows =
+        "k,shop,v\nN,a,120.50\nN,b,80.10\nN,Average,100.30\nS,c,310.00\nS,d,250.46\nS,Average,280.23\n";
+    for (String total : List.of(",,761.06", "Company,x,761.06", ",,761.06\n,Average,190.27")) {
+      assertInvalid(() -> readRows(rows + total), "total of column 'v'");
+    }
+  }
+
+  @Test
   void readsCoincidentalSumAboveAverageRatings() {
     assertThat(readRows("k,note,v\na,Good,100\nb,Poor,125\nc,Good,150\nd,Good,375\ne,Average,20"))
         .hasSize(5);
@@ -245,12 +254,29 @@ class CsvMisreadTest extends InputTestBase {
   @Test
   void refusesOffsetThatMayEndATimeRange() {
     for (String cell :
-        List.of("13.01.2027 08:00-12:00", "2027-01-13 22:00-06:00", "1/13/2027 8:00-10")) {
+        List.of(
+            "13.01.2027 08:00-12:00",
+            "2027-01-13 22:00-06:00",
+            "1/13/2027 8:00-10",
+            "1/13/2027 8:00AM-10:00",
+            "1/13/2027 8:00 pm-10:00")) {
       assertInvalid(() -> readRows("id,v\n1," + cell), cell, "t.type.v=VARCHAR", "TIMESTAMPTZ");
     }
     assertInvalid(() -> readRows("id,v\n1,2027-01-13T08:00-16:00"), "t.type.v=VARCHAR");
     assertThat(readDeclared("TIMESTAMPTZ", "2027-01-13 08:00-10:00"))
         .containsExactly("2027-01-13 23:30:00+05:30");
+  }
+
+  @Test
+  void spaceInOneTimeRangeIsNoEvidenceOfOffsets() {
+    for (String cells :
+        List.of(
+            "13.01.2027 08:00-10:00\n14.01.2027 09:00 -11:00",
+            "14.01.2027 09:00 -11:00\n13.01.2027 08:00-10:00")) {
+      assertInvalid(() -> readRows("v\n" + cells), "may be a time range");
+      assertThat(readRows("v\n" + cells + "\n15.01.2027 09:00-17:00"))
+          .containsAll(cells.lines().toList());
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ final class CsvFormatDetector {
 
   /** A date with a range such as 08:00-10:00, whose end also parses as a UTC offset. */
   private static final Pattern TIME_RANGE_PATTERN =
-      Pattern.compile("[^:]{6,20} \\d\\d?:\\d\\d-\\d\\d(:\\d\\d)?");
+      Pattern.compile("(?i)[^:]{6,20}\\h\\d\\d?:\\d\\d(\\h?[AP]M)?(?<space>\\h?)-\\d\\d(:\\d\\d)?");
 
   private final CsvOptions options;
   private final boolean hasDeclaredType;
@@ -38,7 +39,7 @@ final class CsvFormatDetector {
   private boolean hasText;
   private boolean hasOnlyTimeRanges = true;
 
-  /** The latest cell, as long as all cells may be time ranges. */
+  /** The latest cell without a space before its hyphen, as long as all cells may be time ranges. */
   private @Nullable String timeRange;
 
   /** A cell such as 192.168.100.101, as long as no other cell shows that its dots group digits. */
@@ -72,8 +73,7 @@ final class CsvFormatDetector {
       return;
     }
     trackDottedCodes(text, delimiter);
-    hasOnlyTimeRanges = hasOnlyTimeRanges && TIME_RANGE_PATTERN.matcher(text).matches();
-    timeRange = hasOnlyTimeRanges ? text : null;
+    trackTimeRanges(text);
     Set<CsvFormat.Value> values = new HashSet<>();
     for (CsvFormat format : List.copyOf(formats)) {
       CsvFormat.Value value = format.parseValue(text, hasDeclaredType);
@@ -88,7 +88,19 @@ final class CsvFormatDetector {
       ambiguousValue = text;
     } else if (values.isEmpty()) {
       unsupportedValue = unsupportedValue == null ? text : unsupportedValue;
-      hasText = hasOnlyTimeRanges || !isValue(text);
+      hasText = timeRange != null || !isValue(text);
+    }
+  }
+
+  private void trackTimeRanges(String text) {
+    if (hasOnlyTimeRanges) {
+      Matcher match = TIME_RANGE_PATTERN.matcher(text);
+      hasOnlyTimeRanges = match.matches();
+      if (!hasOnlyTimeRanges) {
+        timeRange = null;
+      } else if (match.group("space").isEmpty()) {
+        timeRange = text;
+      }
     }
   }
 

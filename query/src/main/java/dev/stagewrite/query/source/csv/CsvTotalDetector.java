@@ -68,6 +68,9 @@ final class CsvTotalDetector {
   /** The sum without the rows that are statistics. */
   private Sum totalWithoutStatistics = Sum.EMPTY;
 
+  /** Also omits unconfirmed averages, which may be those of groups. */
+  private Sum totalWithoutAverages = Sum.EMPTY;
+
   /** The sum without any row that has the name of a statistic, confirmed or not. */
   private Sum totalWithoutStatisticWords = Sum.EMPTY;
 
@@ -170,6 +173,7 @@ final class CsvTotalDetector {
     if (isUnlabelledTotal(total, amount, lacksKey)
         || isUnlabelledTotal(totalAfterFirst, amount, lacksKey)
         || isUnlabelledTotal(totalWithoutStatistics, amount, lacksKey)
+        || (!mayBeAverage && isUnlabelledTotal(totalWithoutAverages, amount, lacksKey))
         || (lacksKey
             && kind == RowKind.DATA
             && totalsBeforeStatistics.stream()
@@ -181,6 +185,9 @@ final class CsvTotalDetector {
     if (!isStatistic) {
       totalWithoutStatistics = totalWithoutStatistics.addAmount(amount);
       statistics = statistics.addAmount(amount.doubleValue());
+    }
+    if (!isStatistic && !mayBeAverage) {
+      totalWithoutAverages = totalWithoutAverages.addAmount(amount);
     }
     hasGenericKey |= isGenericKey;
     amounts.addLast(amount);
