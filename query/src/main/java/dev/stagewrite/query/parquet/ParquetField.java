@@ -22,19 +22,28 @@ public record ParquetField(FieldNode node, int firstLeafIndex, int leafCount) {
     return node.name();
   }
 
-  /** Returns why no reader can decode one of its chunks in {@code rowGroups}, at any depth. */
+  /**
+   * Returns why no reader can decode it in one of {@code rowGroups}. A query can read a struct's
+   * other fields, so every leaf must be undecodable.
+   */
   public Optional<String> findEncodingProblem(List<RowGroup> rowGroups) {
     for (RowGroup rowGroup : rowGroups) {
-      for (int index = 0; index < leafCount && rowGroup.getNum_rows() > 0; index++) {
-        ColumnMetaData chunk = rowGroup.getColumns().get(firstLeafIndex + index).getMeta_data();
-        if (chunk.getType() == Type.FIXED_LEN_BYTE_ARRAY
-            && chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)) {
-          return Optional.of(
-              "has the encoding BYTE_STREAM_SPLIT, which is not supported for the physical type FIXED_LEN_BYTE_ARRAY. Write the column with another encoding");
-        }
+      if (leafCount > 0
+          && rowGroup.getNum_rows() > 0
+          && rowGroup.getColumns().subList(firstLeafIndex, firstLeafIndex + leafCount).stream()
+              .allMatch(chunk -> isUndecodable(chunk.getMeta_data()))) {
+        return Optional.of(
+            "has the encoding BYTE_STREAM_SPLIT, which is not supported for the physical type FIXED_LEN_BYTE_ARRAY. Write the column with another encoding");
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean isUndecodable(ColumnMetaData chunk) {
+    return chunk.getType() == Type.FIXED_LEN_BYTE_ARRAY
+        && chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)
+        && (!chunk.isSetStatistics()
+            || chunk.getStatistics().getNull_count() < chunk.getNum_values());
   }
 
   /** Returns whether the statistics show a time with digits below a microsecond, at any depth. */

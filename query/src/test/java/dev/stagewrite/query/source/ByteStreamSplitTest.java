@@ -2,6 +2,7 @@ package dev.stagewrite.query.source;
 
 import static dev.stagewrite.query.source.InputFixture.assertInvalid;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -19,18 +20,22 @@ class ByteStreamSplitTest extends InputTestBase {
         required fixed_len_byte_array(2) tax (DECIMAL(4,2));
         required fixed_len_byte_array(2) Price (DECIMAL(4,2));
         required group item { required int32 quantity; required fixed_len_byte_array(2) code; }
+        required group label { required fixed_len_byte_array(2) code; }
+        optional fixed_len_byte_array(2) discount (DECIMAL(4,2));
         """,
         List.of(
-            row ->
-                row.append("id", -7L)
-                    .append("weight", 1.5)
-                    .append("tax", "\0\1")
-                    .append("Price", "\1\2")
-                    .addGroup("item")
-                    .append("quantity", 3)
-                    .append("code", "ab")),
+            row -> {
+              row.addGroup("label").append("code", "cd");
+              row.append("id", -7L)
+                  .append("weight", 1.5)
+                  .append("tax", "\0\1")
+                  .append("Price", "\1\2")
+                  .addGroup("item")
+                  .append("quantity", 3)
+                  .append("code", "ab");
+            }),
         builder -> {
-          List.of("id", "weight", "Price", "item.code")
+          List.of("id", "weight", "Price", "item.code", "label.code", "discount")
               .forEach(path -> builder.withByteStreamSplitEncoding(path, true));
           return builder.withDictionaryEncoding(false);
         });
@@ -40,7 +45,7 @@ class ByteStreamSplitTest extends InputTestBase {
   @Test
   void refusesFixedLengthColumnAtSubmit() throws IOException {
     InputSource source = createInput();
-    for (String name : List.of("Price", "item")) {
+    for (String name : List.of("Price", "label")) {
       assertInvalid(
           () -> source.checkColumns(Set.of(name)),
           "'" + name + "'",
@@ -66,5 +71,39 @@ class ByteStreamSplitTest extends InputTestBase {
     source.checkColumns(names);
     assertThat(fixture.readRows(source.pinInput(List.of()), names, "SELECT id, weight, tax FROM t"))
         .containsExactly("-7|1.5|0.01");
+  }
+
+  @Test
+  void readsOtherFieldOfStruct() throws IOException {
+    InputSource source = createInput();
+    source.checkColumns(Set.of("item"));
+    assertThat(
+            fixture.readRows(
+                source.pinInput(List.of()), Set.of("item"), "SELECT item.quantity FROM t"))
+        .containsExactly("3");
+  }
+
+  @Test
+  void readsColumnOfNulls() throws IOException {
+    InputSource source = createInput();
+    source.checkColumns(Set.of("discount"));
+    assertThat(
+            fixture.readRows(
+                source.pinInput(List.of()), Set.of("discount"), "SELECT count(discount) FROM t"))
+        .containsExactly("0");
+  }
+
+  /** Expected to fail: submit does not know which fields of a struct the query reads. */
+  @Test
+  void knownIssueUndecodableStructFieldFailsAfterSubmit() throws IOException {
+    InputSource source = createInput();
+    assertThatThrownBy(
+            () -> assertInvalid(() -> source.checkColumns(Set.of("item")), "BYTE_STREAM_SPLIT"))
+        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(
+            () ->
+                fixture.readRows(
+                    source.pinInput(List.of()), Set.of("item"), "SELECT item.code FROM t"))
+        .hasMessageContaining("BYTE_STREAM_SPLIT");
   }
 }
