@@ -291,3 +291,23 @@ def test_submission_supersedes_earlier_one_unless_refused(
     with pytest.raises(error_type):
         client.get_progress(table, "job")
     assert ("submissionId" not in requests[-1]) == is_superseded
+
+
+@pytest.mark.parametrize("method_name", ["run_job", "submit_job"])
+def test_refusal_by_planner_keeps_earlier_submission(
+    cluster, client, table, method_name
+):
+    query = Query(table=table, sql="SELECT 1 AS id", checks=["FROM t"])
+    with cluster.pause_worker():
+        assert not client.submit_job(query, "job").has_ended
+    with pytest.raises(stagewrite.StagewriteError, match="check"):
+        cluster.create_client().follow_job(table, "job")
+
+    def submit_other_query():
+        getattr(client, method_name)(Query(table=table, sql="SELECT 2 AS id"), "job")
+        client.follow_job(table, "job")
+
+    with pytest.raises(stagewrite.InvalidInputError, match="other options"):
+        submit_other_query()
+    with pytest.raises(stagewrite.VerificationMismatchError):
+        client.follow_job(table, "job")

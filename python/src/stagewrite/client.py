@@ -33,6 +33,12 @@ class _Submission:
 
     body: Mapping[str, Any]
     is_stored: bool = False
+    superseded_submission: "_Submission | None" = None
+
+    @property
+    def job_key(self) -> tuple[str, str]:
+        query = self.body["query"]
+        return query["table"], query["jobId"]
 
 
 class Client:
@@ -205,20 +211,36 @@ class Client:
 
     def _start_submission(self, submission: _Submission) -> JobProgress:
         """Send `submission`. Unless refused, it supersedes its job's earlier one."""
-        query = submission.body["query"]
-        key = (query["table"], query["jobId"])
-        earlier_submission = self._unfinished_submissions.pop(key, None)
+        submission.superseded_submission = self._unfinished_submissions.pop(
+            submission.job_key, None
+        )
         try:
             return self._send_submission(submission)
         except InvalidInputError:
-            if earlier_submission is not None:
-                self._unfinished_submissions.setdefault(key, earlier_submission)
+            self._restore_superseded_submission(submission)
             raise
+
+    def _restore_superseded_submission(self, refused: _Submission) -> None:
+        earlier = refused.superseded_submission
+        current = self._unfinished_submissions.get(refused.job_key, refused)
+        if earlier is not None and current is refused:
+            self._unfinished_submissions[refused.job_key] = earlier
+
+    def _record_progress(self, submission: _Submission, progress: JobProgress) -> None:
+        submission.is_stored |= progress.phase in ("RUNNING", "COMMITTING")
+        # After a failover, a refusal does not show that the first request had no effect.
+        if submission.is_stored or progress.stages or progress.phase == "NOT_RUNNING":
+            submission.superseded_submission = None
+        elif (
+            progress.failure is not None
+            and progress.failure.code == InvalidInputError.code
+        ):
+            self._restore_superseded_submission(submission)
 
     def _send_submission(self, submission: _Submission) -> JobProgress:
         job_id = submission.body["query"]["jobId"]
         progress = self._call_job_operation("submit", submission.body, job_id)
-        submission.is_stored |= progress.phase in ("RUNNING", "COMMITTING")
+        self._record_progress(submission, progress)
         return progress
 
     def _poll_submission(self, submission: _Submission) -> JobProgress:
@@ -229,7 +251,7 @@ class Client:
             "submissionId": submission.body["submissionId"],
         }
         progress = self._call_job_operation("progress", key, job_id)
-        submission.is_stored |= progress.phase in ("RUNNING", "COMMITTING")
+        self._record_progress(submission, progress)
         if progress.phase == "NOT_RUNNING" and not self._is_job_deleted(submission):
             progress = self._send_submission(submission)
         if progress.phase == "STAGED" and submission.body["shouldCommit"]:
