@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,13 @@ final class DiskObjectCache {
   /** Bounds the disk space and the transfers, since every worker may copy every object. */
   private static final long STAGE_CAPACITY_BYTES = 1L << 30;
 
+  /**
+   * The copies of a stage take only a fraction of the free space, which batches need for spilling.
+   */
+  private static final int FREE_SPACE_DIVISOR = 16;
+
   private final ExchangeDirectory directory;
+  private final LongSupplier freeBytes;
 
   /** By the prefix of the stage, which includes its generation. */
   private final Cache<Location, StageState> stages =
@@ -50,6 +57,11 @@ final class DiskObjectCache {
   }
 
   DiskObjectCache(ExchangeDirectory directory) {
+    this(directory, directory.root().toFile()::getUsableSpace);
+  }
+
+  DiskObjectCache(ExchangeDirectory directory, LongSupplier freeBytes) {
+    this.freeBytes = freeBytes;
     this.directory = directory;
   }
 
@@ -85,7 +97,7 @@ final class DiskObjectCache {
     ObjectState object = stage.objects.computeIfAbsent(location, unused -> new ObjectState());
     synchronized (object) {
       if (object.readCount++ == sizeBytes / REQUEST_COST_BYTES
-          && stage.requestedBytes.addAndGet(sizeBytes) <= STAGE_CAPACITY_BYTES) {
+          && stage.requestedBytes.addAndGet(sizeBytes) <= computeCapacityBytes()) {
         // The processes of a worker share the directory, and a killed one leaves a partial file.
         Location copy = new Location(location.uri() + "." + UUID.randomUUID());
         directory.writeFile(
@@ -97,6 +109,10 @@ final class DiskObjectCache {
       }
       return object.file;
     }
+  }
+
+  private long computeCapacityBytes() {
+    return Math.min(STAGE_CAPACITY_BYTES, freeBytes.getAsLong() / FREE_SPACE_DIVISOR);
   }
 
   void evictObject(Location location) {
