@@ -23,6 +23,9 @@ final class ReportHandler {
   /** A worker that has not fetched a batch in this time is not expected to finish it. */
   private static final long FETCH_STALL_NANOS = Duration.ofSeconds(60).toNanos();
 
+  /** Applies while only one worker has failed the batch, since that worker may be the cause. */
+  private static final long LONG_FETCH_STALL_NANOS = Duration.ofMinutes(15).toNanos();
+
   private final Dispatcher dispatcher;
   private final LossMonitor lossMonitor;
   private final EventCounters counters;
@@ -157,8 +160,13 @@ final class ReportHandler {
     List<WorkerSession> candidates = new ArrayList<>(dispatcher.workers);
     // A worker that has staged no batch may be broken, while another's fetch is merely slow.
     if (job.failures.hasSucceeded(delivery.worker)) {
+      long timeoutNanos =
+          job.failures.countFailedWorkers(batchIndex) > 1
+              ? FETCH_STALL_NANOS
+              : LONG_FETCH_STALL_NANOS;
       job.getAttempts(batchIndex).stream()
-          .filter(other -> !other.equals(delivery) && hasStalledFetch(other, nowNanos))
+          .filter(
+              other -> !other.equals(delivery) && hasStalledFetch(other, timeoutNanos, nowNanos))
           .forEach(other -> candidates.remove(other.worker));
     }
     // A duplicate on a worker that is known to fail is no evidence while another may succeed.
@@ -168,10 +176,10 @@ final class ReportHandler {
         && job.failures.addFailedAttempt(batchIndex, delivery.worker, candidates);
   }
 
-  private static boolean hasStalledFetch(Delivery attempt, long nowNanos) {
+  private static boolean hasStalledFetch(Delivery attempt, long timeoutNanos, long nowNanos) {
     return attempt.worker.isComputing(attempt)
         && !attempt.hasReportedSlot
-        && nowNanos - attempt.startedAtNanos > FETCH_STALL_NANOS;
+        && nowNanos - attempt.startedAtNanos > timeoutNanos;
   }
 
   private void acceptFragment(

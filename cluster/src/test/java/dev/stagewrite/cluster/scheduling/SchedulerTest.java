@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest extends SchedulerFixture {
@@ -192,12 +193,14 @@ class SchedulerTest extends SchedulerFixture {
   }
 
   /**
-   * Runs batch 0 without end on one worker, while two that have staged a batch fail its duplicates.
+   * Runs batch 0 without end on one worker, while others that have staged a batch fail its
+   * duplicates.
    */
-  private void failDuplicatesOfEndlessAttempt(boolean holdsSlot) {
+  private void failDuplicatesOfEndlessAttempt(int failingWorkerCount, boolean holdsSlot) {
     FakeWorker holder = new FakeWorker(1);
-    List<FakeWorker> others = List.of(new FakeWorker(1), new FakeWorker(1));
-    addJob(3);
+    List<FakeWorker> others =
+        Stream.generate(() -> new FakeWorker(1)).limit(failingWorkerCount).toList();
+    addJob(failingWorkerCount + 1);
     others.forEach(worker -> worker.stageOldest(100));
     if (holdsSlot) {
       List<WorkerMessage.OutputSize> sizes =
@@ -205,7 +208,7 @@ class SchedulerTest extends SchedulerFixture {
       holder.connection.receiveMessage(
           new WorkerMessage(EPOCH, null, List.of(), List.of(), List.of(), sizes, false));
     }
-    for (int step = 0; step < 300 && jobFailures.isEmpty(); step++) {
+    for (int step = 0; step < 1000 && jobFailures.isEmpty(); step++) {
       others.stream()
           .filter(worker -> !worker.held.isEmpty())
           .forEach(worker -> worker.failOldest(ErrorCode.FAILURE));
@@ -215,7 +218,7 @@ class SchedulerTest extends SchedulerFixture {
 
   @Test
   void failingBatchStopsItsJobBesideHungFetch() {
-    failDuplicatesOfEndlessAttempt(/* holdsSlot= */ false);
+    failDuplicatesOfEndlessAttempt(2, /* holdsSlot= */ false);
 
     assertThat(jobFailures)
         .first()
@@ -225,12 +228,35 @@ class SchedulerTest extends SchedulerFixture {
     assertThat(clock.get()).isBetween(60_000_000_000L, 100_000_000_000L);
   }
 
+  @Test
+  void singleFailingWorkerStopsJobOnlyAfterLongFetchTimeout() {
+    failDuplicatesOfEndlessAttempt(1, /* holdsSlot= */ false);
+
+    assertThat(jobFailures).isNotEmpty();
+    assertThat(clock.get()).isBetween(900_000_000_000L, 960_000_000_000L);
+  }
+
+  /** Expected to fail: a worker kills the process of an attempt that ignores its cancellation. */
+  @Test
+  void knownIssueReplacementCancelsAttemptBesideOldestOnes() {
+    List<FakeWorker> workers = Stream.generate(() -> new FakeWorker(4)).limit(4).toList();
+    addJob(4);
+    assertThat(workers).allSatisfy(worker -> assertThat(worker.held).hasSize(1));
+    for (int step = 0; step < 3000; step++) {
+      advanceClock(1000);
+    }
+
+    assertThatThrownBy(
+            () -> assertThat(workers).allSatisfy(worker -> assertThat(worker.held).hasSize(4)))
+        .isInstanceOf(AssertionError.class);
+  }
+
   /**
    * Expected to fail: a long batch beside workers with nearly full disks causes the same events.
    */
   @Test
   void knownIssueFailingBatchRunsOnBesideHungComputation() {
-    failDuplicatesOfEndlessAttempt(/* holdsSlot= */ true);
+    failDuplicatesOfEndlessAttempt(2, /* holdsSlot= */ true);
 
     assertThatThrownBy(() -> assertThat(jobFailures).isNotEmpty())
         .isInstanceOf(AssertionError.class);
