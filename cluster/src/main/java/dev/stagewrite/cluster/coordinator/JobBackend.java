@@ -1,7 +1,9 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
@@ -20,6 +22,9 @@ import java.util.function.IntPredicate;
 
 /** What a coordinator needs from the producer of its jobs. Thread-safe. */
 interface JobBackend extends AutoCloseable {
+  /** Ends a restart during which another process has stored a plan of the job. */
+  Failure REPLACED_PLAN_FAILURE =
+      new Failure(ErrorCode.CONFLICT, "Another process replaced the job's plan during its restart");
 
   /** The producer's view of the query stages of one plan and its generations. */
   interface StageGraph {

@@ -156,12 +156,12 @@ final class ManagedJob implements StageTracker.Owner {
   /** Plans or resumes the job. A new job is registered after its first batches were dispatched. */
   private void openJob(JobSubmission submission, int slotCount) {
     try {
-      // A successor must not resume the plan that a restart replaces.
-      if (state != LifecycleState.OPENING || (submission.shouldRestart() && !deregisterJob())) {
+      QueryJobOpener.Result result =
+          context.planJob(submission, slotCount, () -> !state.isActive()).orElse(null);
+      if (result == null) {
+        stopJob();
         return;
       }
-      QueryJobOpener.Result result =
-          context.backend().openJob(submission, slotCount, () -> !state.isActive());
       warnings = result.warnings();
       Job job = result.opened().job();
       if (job == null) {
@@ -174,7 +174,7 @@ final class ManagedJob implements StageTracker.Owner {
         recoverJob();
       }
     } catch (RuntimeException | Error e) {
-      endWithFailure(Failure.of(e));
+      endWithLoadFailure(Failure.of(e));
     }
   }
 
@@ -238,7 +238,7 @@ final class ManagedJob implements StageTracker.Owner {
       return;
     }
     new OutageRetries(
-            context.tasks(), key, () -> state != LifecycleState.LOADING, this::endWithFailure)
+            context.tasks(), key, () -> state != LifecycleState.LOADING, this::endWithLoadFailure)
         .runStep(
             () -> {
               entry = entry.withUnfinishedRecoveryCount(recoveryCount + 1);
@@ -434,6 +434,10 @@ final class ManagedJob implements StageTracker.Owner {
                 endWithFailure(failure);
               }
             });
+  }
+
+  private void endWithLoadFailure(Failure failure) {
+    endWithFailure(new OutcomeReader(context.environment()).classifyLoadFailure(entry, failure));
   }
 
   void endWithFailure(Failure failure) {

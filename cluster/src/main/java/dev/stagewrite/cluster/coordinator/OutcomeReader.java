@@ -6,6 +6,7 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
@@ -19,12 +20,16 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares what a coordinator remembers of an ended job with the store. Another process can commit
  * or abort the job, roll it back, or drop its table and reuse its id. Thread-safe.
  */
 record OutcomeReader(Environment environment) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutcomeReader.class);
+
   /** Returns the progress of a job that is neither ended in the store nor running. */
   static JobProgress describeAbsence(JobKey key) {
     return JobProgress.ofEmpty(
@@ -70,6 +75,40 @@ record OutcomeReader(Environment environment) {
       }
       throw e;
     }
+  }
+
+  /**
+   * Returns what to report if a job cannot be opened or loaded. For a job that may be published in
+   * a catalog that refuses requests, {@code failure} would say that nothing was published.
+   */
+  Failure classifyLoadFailure(JobEntry entry, Failure failure) {
+    JobKey key = entry.key();
+    boolean mayBePublished = false;
+    try {
+      Table table = Table.at(environment, key.table());
+      if (failure.code() != ErrorCode.INVALID_INPUT || !table.isInCatalog()) {
+        return failure;
+      }
+      JobState.Status status =
+          JobStateMachine.findStates(table, List.of(key.jobId())).values().stream()
+              .filter(entry::hasOptionsOf)
+              .map(JobState::status)
+              .findAny()
+              .orElse(null);
+      mayBePublished = status == JobState.Status.COMMITTING || status == JobState.Status.COMMITTED;
+      if (status == JobState.Status.COMMITTED) {
+        // With a readable head, the failure has another cause, such as a replaced table.
+        table.findHead();
+        return failure;
+      }
+    } catch (RuntimeException e) {
+      LOGGER.debug("{} has no readable outcome: {}", key.formatLogFields(), e.toString());
+    }
+    return mayBePublished
+        ? new Failure(
+            ErrorCode.OUTCOME_UNKNOWN,
+            Committer.describeUnknownOutcome(key.table(), key.jobId(), failure.message()))
+        : failure;
   }
 
   /** Returns {@code profile} with the outcome that the stored job has reached since, if any. */

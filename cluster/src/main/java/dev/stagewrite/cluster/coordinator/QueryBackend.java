@@ -4,6 +4,7 @@ import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.inspect.CheckRunner;
@@ -15,6 +16,7 @@ import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
 import dev.stagewrite.query.planner.QueryPlanner;
 import dev.stagewrite.query.warmup.WarmUp;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** Produces jobs from SQL queries. */
@@ -30,13 +32,22 @@ final class QueryBackend implements JobBackend {
   public QueryJobOpener.Result openJob(
       JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
     QueryRequest request = submission.query();
+    JobOpener.Planner planner =
+        request.inspection() != null
+            ? head -> InspectionPlanner.defineJob(environment, request, slotCount)
+            : new QueryPlanner(environment, slotCount, planningEngines).startPlanning(request);
+    AtomicBoolean hasPlanned = new AtomicBoolean();
     return QueryJobOpener.openJob(
         environment,
         request,
         submission.shouldRestart(),
-        request.inspection() != null
-            ? head -> InspectionPlanner.defineJob(environment, request, slotCount)
-            : new QueryPlanner(environment, slotCount, planningEngines).startPlanning(request));
+        head -> {
+          // A restart plans again to replace a rival's plan, which may be that of a successor.
+          if (submission.shouldRestart() && hasPlanned.getAndSet(true)) {
+            throw REPLACED_PLAN_FAILURE.toException();
+          }
+          return planner.defineJob(head);
+        });
   }
 
   /** Plans a query without inputs, so that the first job finds an engine and loaded classes. */

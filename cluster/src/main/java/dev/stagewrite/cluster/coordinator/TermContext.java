@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobService;
+import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.Scheduler;
@@ -11,6 +12,7 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.planner.QueryJobOpener;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -37,6 +39,23 @@ record TermContext(
     JobService jobs) {
   void runAsync(Runnable task) {
     tasks.scheduleOnce(Duration.ZERO, task);
+  }
+
+  /** Returns empty if the job has stopped. Only the lease's holder starts or repeats a restart. */
+  Optional<QueryJobOpener.Result> planJob(
+      JobSubmission submission, int slotCount, BooleanSupplier isStopped) {
+    // The saved registry omits the job, so a successor does not resume the plan that is replaced.
+    while ((!submission.shouldRestart() || saveRegistry.getAsBoolean())
+        && !isStopped.getAsBoolean()) {
+      try {
+        return Optional.of(backend.openJob(submission, slotCount, isStopped));
+      } catch (StagewriteException e) {
+        if (!Failure.of(e).equals(JobBackend.REPLACED_PLAN_FAILURE)) {
+          throw e;
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /**

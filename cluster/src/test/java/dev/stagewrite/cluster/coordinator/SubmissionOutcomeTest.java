@@ -9,6 +9,7 @@ import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.scheduling.EventCounters;
@@ -19,6 +20,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +34,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,6 +150,97 @@ class SubmissionOutcomeTest {
 
     assertThat(client.join().rowCount()).isEqualTo(2);
     assertThat(earlierClient.join().rowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void restartOfFormerCoordinatorKeepsPlanOfItsSuccessor() throws IOException {
+    JobSubmission submission = JobSubmission.of(createRequest()).withRestart(true);
+    stageWithoutCluster(submission.query());
+    AtomicReference<String> successorPlanId = new AtomicReference<>();
+
+    restartBesideRival(
+        submission, "/plans/", successorPlanId::set, () -> successorPlanId.get() == null);
+
+    assertThat(readPlanId()).isEqualTo(successorPlanId.get());
+  }
+
+  @Test
+  void restartOfActiveCoordinatorReplacesPlanOfRival() throws IOException {
+    JobSubmission submission = JobSubmission.of(createRequest()).withRestart(true);
+    stageWithoutCluster(submission.query());
+    AtomicReference<String> rivalPlanId = new AtomicReference<>();
+
+    restartBesideRival(submission, "/plans/", rivalPlanId::set, () -> true);
+
+    assertThat(rivalPlanId.get()).isNotNull().isNotEqualTo(readPlanId());
+  }
+
+  /** Expected to fail: the planner reads the state after the renewal of the lease. */
+  @Test
+  void knownIssuePauseBeforePlanningReplacesPlanOfSuccessor() throws IOException {
+    JobSubmission submission = JobSubmission.of(createRequest()).withRestart(true);
+    stageWithoutCluster(submission.query());
+    AtomicReference<String> successorPlanId = new AtomicReference<>();
+    String statePath = cluster.getTable("result").getLayout().getJobState("job").uri();
+
+    restartBesideRival(
+        submission, statePath, successorPlanId::set, () -> successorPlanId.get() == null);
+
+    assertThat(successorPlanId.get()).isNotNull();
+    assertThatThrownBy(() -> assertThat(readPlanId()).isEqualTo(successorPlanId.get()))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /**
+   * Another process restarts the job before the first request of {@code submission} for {@code
+   * path}.
+   */
+  private void restartBesideRival(
+      JobSubmission submission,
+      String path,
+      Consumer<String> rivalPlanListener,
+      BooleanSupplier isLeaseHeld) {
+    AtomicBoolean hasRivalStarted = new AtomicBoolean();
+    Environment environment =
+        cluster.createEnvironment(
+            (operation, location) -> {
+              if (location.uri().contains(path)) {
+                synchronized (this) {
+                  if (!hasRivalStarted.getAndSet(true)) {
+                    try (QueryBackend rival = new QueryBackend(cluster.getEnvironment())) {
+                      rivalPlanListener.accept(
+                          rival.openJob(submission, 1, () -> false).opened().state().planId());
+                    }
+                  }
+                }
+              }
+            });
+    AtomicBoolean hasRenewalFailed = new AtomicBoolean();
+    BooleanSupplier leaseRenewal =
+        () -> {
+          hasRenewalFailed.set(!isLeaseHeld.getAsBoolean());
+          return !hasRenewalFailed.get();
+        };
+    try (QueryBackend backend = new QueryBackend(environment)) {
+      JobManager manager =
+          new JobManager(
+              environment,
+              SystemTaskRunner.INSTANCE,
+              backend,
+              1,
+              new EventCounters(),
+              leaseRenewal);
+      try {
+        manager.submitJob(submission);
+        waitUntil(
+            () ->
+                hasRenewalFailed.get()
+                    || manager.awaitProgress(submission.toKey()).phase()
+                        != JobProgress.Phase.PLANNING);
+      } finally {
+        manager.stopManager();
+      }
+    }
   }
 
   private String readPlanId() {

@@ -18,8 +18,37 @@ import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnknownOutcomeTest {
+  private final JobSubmission submission =
+      JobSubmission.of(
+          QueryRequest.of(
+              "job",
+              Location.parse("iceberg://lake/billing/invoices"),
+              "SELECT 1 AS id",
+              Map.of()));
+
+  private static void expireTokenAfterCommit(TestCatalog catalog) {
+    catalog.fault =
+        (request, handler) -> {
+          RESTResponse response = handler.get();
+          if (response instanceof LoadTableResponse table
+              && table.tableMetadata().currentSnapshot() != null) {
+            throw new NotAuthorizedException("The token has expired");
+          }
+          return response;
+        };
+  }
+
+  private void assertUnknownOutcome(ClusterFixture cluster) {
+    assertThatThrownBy(() -> cluster.createClient().runJob(submission, progress -> {}))
+        .hasMessageContaining("The token has expired")
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
   @Test
   void reportsUnknownOutcomeIfCatalogTokenExpiresDuringCommit(@TempDir Path directory)
       throws Exception {
@@ -28,30 +57,39 @@ class UnknownOutcomeTest {
       cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
       cluster.startCoordinator();
       cluster.startWorker(1);
-      catalog.fault =
-          (request, handler) -> {
-            RESTResponse response = handler.get();
-            if (response instanceof LoadTableResponse table
-                && table.tableMetadata().currentSnapshot() != null) {
-              throw new NotAuthorizedException("The token has expired");
-            }
-            return response;
-          };
-      JobSubmission submission =
-          JobSubmission.of(
-              QueryRequest.of(
-                  "job",
-                  Location.parse("iceberg://lake/billing/invoices"),
-                  "SELECT 1 AS id",
-                  Map.of()));
+      expireTokenAfterCommit(catalog);
 
-      assertThatThrownBy(() -> cluster.createClient().runJob(submission, progress -> {}))
-          .hasMessageContaining("The token has expired")
-          .extracting(StagewriteException::getCodeOf)
-          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+      assertUnknownOutcome(cluster);
 
       catalog.fault = TestCatalog.NO_FAULT;
       assertThat(cluster.createClient().awaitProgress(submission.toKey()).result().version())
+          .isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendOfPublishedJobHasUnknownOutcomeWhileCatalogRefusesToken(
+      boolean isCommitRecorded, @TempDir Path directory) throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory);
+        TestCatalog catalog = new TestCatalog(cluster.getWarehouse())) {
+      cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
+      Coordinator first = cluster.startCoordinator();
+      cluster.startCoordinator();
+      cluster.startWorker(1);
+      if (isCommitRecorded) {
+        cluster.createClient().runJob(submission, progress -> {});
+      }
+      expireTokenAfterCommit(catalog);
+      if (!isCommitRecorded) {
+        assertUnknownOutcome(cluster);
+      }
+
+      first.close();
+      assertUnknownOutcome(cluster);
+
+      catalog.fault = TestCatalog.NO_FAULT;
+      assertThat(cluster.createClient().runJob(submission, progress -> {}).result().version())
           .isEqualTo(1);
     }
   }

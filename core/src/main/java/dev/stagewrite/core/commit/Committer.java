@@ -526,11 +526,16 @@ public final class Committer {
     } catch (StagewriteException e) {
       throw new StagewriteException(
           ErrorCode.OUTCOME_UNKNOWN,
-          String.format(
-              "The outcome of job '%s' is unknown: %s. Running the query under another job id could duplicate rows. To resolve it, run: stagewrite job commit --table %s --job-id %s",
-              job.getId(), e.getMessage(), table.getLocation(), job.getId()),
+          describeUnknownOutcome(table.getLocation(), job.getId(), String.valueOf(e.getMessage())),
           e);
     }
+  }
+
+  /** Returns the message for a job whose outcome {@code cause} has left unknown. */
+  public static String describeUnknownOutcome(Location table, String jobId, String cause) {
+    return String.format(
+        "The outcome of job '%s' is unknown: %s. Running the query under another job id could duplicate rows. To resolve it, run: stagewrite job commit --table %s --job-id %s",
+        jobId, cause, table, jobId);
   }
 
   /** Formats indexes as intervals, such as {@code 0-3, 7}. */
