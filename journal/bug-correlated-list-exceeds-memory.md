@@ -10,3 +10,5 @@
 The guard checks its result once, and shares or skips the other bindings. The script of the 50 subqueries then took 8 s in one run.
 
 **Test.** `AggregateOrderTest.correlatedListHasNoSortedState`. No test measures the time.
+
+**Still open.** A job's batch sorts in the aggregate's state, and runs out of memory as in 0.2.0: `known-issues/correlated_list_exceeds_slot.py`. No fix was tried.

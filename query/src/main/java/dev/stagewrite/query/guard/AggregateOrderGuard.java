@@ -31,8 +31,7 @@ public final class AggregateOrderGuard {
   private static final String FUNCTIONS = NUMBERED_FUNCTIONS + "|" + ARENA_FUNCTIONS;
   private static final Pattern CALL_PATTERN =
       Pattern.compile("(?i)\\b(" + FUNCTIONS + ")\"?\\s*(\\(|/\\*|--)");
-  private static final Pattern DISTINCT_ON_PATTERN =
-      Pattern.compile("(?i)\\bDISTINCT\\s*(ON\\b|/\\*|--)");
+  static final Pattern DISTINCT_ON_PATTERN = Pattern.compile("(?i)\\bDISTINCT\\s*(ON\\b|/\\*|--)");
 
   /** The row number that {@link OrderKeyExporter} selects beside an unnest. */
   private static final String EXPORTED_ROW_NUMBER =
@@ -126,6 +125,13 @@ public final class AggregateOrderGuard {
     sortedCalls.forEach(
         call -> call.withArray("/order_bys/orders").add(createRowOrder(trees).at("/orders/0")));
     rowNumbers.forEach(call -> trees.replaceExpression(call, ROW_NUMBER));
+    for (ObjectNode union : listNodes(query)) {
+      union
+          .path("children")
+          .valueStream()
+          .filter(distinctSelects::contains)
+          .forEach(branch -> sortByPositions(trees, union, branch));
+    }
     distinctSelects.forEach(select -> addArenaColumn(trees, select));
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
     return trees.formatQuery(query) + "\n";
@@ -167,6 +173,21 @@ public final class AggregateOrderGuard {
     return TreeEditor.getColumnName(call.at("/order_bys/orders/0/expression"));
   }
 
+  /** The ORDER BY of {@code union} cannot match the expressions of a wrapped {@code branch}. */
+  private static void sortByPositions(TreeEditor trees, JsonNode union, JsonNode branch) {
+    JsonNode items = branch.path("select_list");
+    if (items.findValuesAsText("class").contains("STAR") || QueryGuards.hasUnnest(branch)) {
+      return;
+    }
+    List<String> expressions = items.valueStream().map(trees::formatExpression).toList();
+    for (JsonNode key : QueryGuards.listSortKeys(union).toList()) {
+      int index = expressions.indexOf(trees.formatExpression(key));
+      if (index >= 0 && TreeEditor.countColumns(key) > 0 && key.path("column_names").size() != 1) {
+        trees.replaceExpression((ObjectNode) key, String.valueOf(index + 1));
+      }
+    }
+  }
+
   /** As {@link #ARENA_CONDITION}, for DISTINCT ON, which has no HAVING. */
   private static void addArenaColumn(TreeEditor trees, ObjectNode select) {
     select
@@ -204,7 +225,7 @@ public final class AggregateOrderGuard {
    * Returns whether the order of its input decides the rows of a SELECT DISTINCT ON. A join or an
    * aggregate has no order, and a select list of only the keys has no choice.
    */
-  private static boolean selectsFirstRows(JsonNode select) {
+  static boolean selectsFirstRows(JsonNode select) {
     JsonNode keys = select.at("/modifiers/0/distinct_on_targets");
     return !keys.isEmpty()
         && select.path("modifiers").valueStream().noneMatch(modifier -> modifier.has("orders"))

@@ -48,7 +48,9 @@ public final class EngineGuards {
     if (ChainedCalls.rewriteQuery(trees, query)) {
       return rewriteSql(engine, trees.formatQuery(query) + "\n", inputs);
     }
-    String orderedSql = CorrelatedOrderGuard.rewriteSql(engine, sql, inputs);
+    String orderedSql =
+        CorrelatedOrderGuard.rewriteSql(
+            engine, DistinctKeyFilters.rewriteSql(engine, sql, inputs), inputs);
     if (!orderedSql.equals(sql)) {
       sql = orderedSql;
       query = trees.parseQuery(sql);

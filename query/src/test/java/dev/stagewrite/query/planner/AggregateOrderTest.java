@@ -184,7 +184,7 @@ class AggregateOrderTest extends GuardedQueryTestBase {
       String sql =
           """
           WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r), s AS (FROM range(60) ORDER BY 1)
-          FROM (FROM r LIMIT 9) WHERE n IN (FROM s LIMIT 5) OR n + 1 IN (FROM s LIMIT 2)
+          FROM (FROM r LIMIT 9) WHERE n IN (FROM s LIMIT 5) OR n + 1 IN (FROM s LIMIT 2) LIMIT 100
           """;
       assertThat(
               CteInliningGuard.enableSafeOptimizers(
@@ -207,6 +207,27 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           EngineGuards.rewriteSql(engine, "SELECT " + subquery + " AS v FROM (SELECT [2, 1] AS l)");
       assertThat(AggregateOrderGuard.rewriteSql(engine, sql)).doesNotContain("ORDER BY");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          WITH d AS (SELECT DISTINCT ON (id, kind) id, kind, val::INT AS n FROM t) SELECT n FROM d WHERE kind = 'size' => 12
+          SELECT n FROM (SELECT DISTINCT ON (id) *, val::INT AS n FROM t WHERE id > 0) d WHERE d.id IN (1, '5'::INT) AND n > 0 => 12
+          WITH d AS (SELECT DISTINCT ON (id) * FROM t) SELECT (SELECT count(*) FROM d) AS n FROM d WHERE id = 1 => 2
+          SELECT n FROM (SELECT DISTINCT ON (id) id, count(*) OVER () AS n FROM t) WHERE id = 1 => 2
+          SELECT count(*) AS n FROM (SELECT DISTINCT ON (id) * FROM t OFFSET 1) WHERE id = 1 OR kind = 'colour' => 1
+          SELECT n FROM (SELECT DISTINCT ON (id) id, 3 - id FROM t) d(n, id) WHERE id = 1 => 2
+          SELECT kind FROM (SELECT DISTINCT ON (id) 3 - id AS id, kind FROM t) WHERE id = 1 => colour
+          SELECT DISTINCT ON (t.id) t.id, t.kind FROM t UNION ALL SELECT 9, 'z' ORDER BY t.id LIMIT 1 => 1|size
+          """)
+  void distinctOnKeepsKeyFiltersAndNames(String sql, String expectedRow) {
+    fixture.addInput(
+        "t", "FROM (VALUES (1, 'size', '12'), (2, 'colour', 'red')) v(id, kind, val)", 1);
+    assertRows(sql, expectedRow);
   }
 
   @Test
