@@ -508,6 +508,23 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [stored-check-after-catalog-rename](bug-stored-check-after-catalog-rename.md) | A stored check read an input after its table was renamed |
 | [verify-counts-deleted-rows](bug-verify-counts-deleted-rows.md) | `verify` counted the rows of delete files |
 | [wide-first-row-exceeds-memory](bug-wide-first-row-exceeds-memory.md) | Wide any_value and DISTINCT ON ran out of memory |
+| [array-order-by-all](bug-array-order-by-all.md) | ARRAY(SELECT ... ORDER BY ALL) sorted by another column |
+| [byte-stream-split-refuses-readable-columns](bug-byte-stream-split-refuses-readable-columns.md) | Readable columns were refused for BYTE_STREAM_SPLIT |
+| [copied-properties-rebind-check](bug-copied-properties-rebind-check.md) | Copied properties made a stored check read its own table |
+| [correlated-list-exceeds-memory](bug-correlated-list-exceeds-memory.md) | A correlated list() of an unnest ran out of memory, and many subqueries planned slowly |
+| [correlated-order-guard-skips](bug-correlated-order-guard-skips.md) | The guard of correlated subqueries skipped some silently |
+| [correlated-unnest-hash-order](bug-correlated-unnest-hash-order.md) | A correlated unnest of several rows followed their hashes |
+| [csv-spaced-time-range](bug-csv-spaced-time-range.md) | One space turned a CSV column of time ranges into instants |
+| [csv-total-after-group-averages](bug-csv-total-after-group-averages.md) | Averages of groups hid a CSV total |
+| [disk-copies-exhaust-spill-space](bug-disk-copies-exhaust-spill-space.md) | Disk copies of stored exchange objects took the spill space |
+| [distinct-on-blocks-key-filter](bug-distinct-on-blocks-key-filter.md) | A filter on a key of DISTINCT ON ran after the select list |
+| [exported-sort-key-is-another-column](bug-exported-sort-key-is-another-column.md) | An exported sort key was another column of the same name |
+| [last-returns-first-tie](bug-last-returns-first-tie.md) | last() returned the first of the rows that tie |
+| [paused-restart-discards-staged-job](bug-paused-restart-discards-staged-job.md) | A paused coordinator's restart discarded its successor's staged job |
+| [published-job-exits-as-invalid](bug-published-job-exits-as-invalid.md) | A published job exited as invalid input |
+| [python-refusal-forgets-submission](bug-python-refusal-forgets-submission.md) | A refused `run_job` hid the outcome of `submit_job` |
+| [slow-fetch-beside-failing-worker](bug-slow-fetch-beside-failing-worker.md) | One failing worker stopped a job during a slow fetch |
+| [sorted-cte-makes-recursion-endless](bug-sorted-cte-makes-recursion-endless.md) | A sorted CTE kept LIMIT from ending a recursive CTE |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |
