@@ -9,6 +9,7 @@ import static dev.stagewrite.sparktests.TestSessions.expectFailure;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.Collections;
@@ -302,6 +303,27 @@ final class CacheRecomputationTest {
     Dataset<Row> flagged = broadcastIntoRdd(base.where("flag"));
     removePartition(baseId);
     expectFailure(() -> assertPublished(flagged.union(broadcastIntoRdd(base.where("NOT flag")))));
+  }
+
+  @Test
+  void acceptsTheRddOfACacheThatOnlyACountHasBroadcast() {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    spark.range(10).join(functions.broadcast(base), "id").count();
+    removePartition(baseId);
+    assertPublished(toDataFrame(base.javaRDD()));
+  }
+
+  /** Expected to fail: an RDD can share the plan of a collected DataFrame, and its broadcasts. */
+  @Test
+  void acceptsTheRddOfACacheThatOnlyACollectHasBroadcast() {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    spark.range(10).join(functions.broadcast(base), "id").collectAsList();
+    removePartition(baseId);
+    Throwable refusal = catchThrowable(() -> assertPublished(toDataFrame(base.javaRDD())));
+    expectFailure(() -> assertThat(refusal).isNull());
+    assertThat(refusal).hasMessageContaining("fill it with count()");
   }
 
   private static Dataset<Row> createFlaggedCache() {

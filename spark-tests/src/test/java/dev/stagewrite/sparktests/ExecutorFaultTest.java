@@ -200,21 +200,12 @@ final class ExecutorFaultTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesABroadcastCacheOnlyIfItsCopiesDiffer(boolean isRandom) {
-    String markers = markerDirectory.toString();
     Dataset<Row> keys =
-        addFault(
-                spark
-                    .range(0, 10, 1, 1)
-                    .withColumn("key", isRandom ? createRandomKey() : functions.lit("constant")),
-                context -> {
-                  claimMarker(markers + "/executor-" + SparkEnv.get().executorId());
-                  waitUntil(() -> countFiles(Path.of(markers), "executor-.*") == 2);
-                })
-            .cache();
-    // An executor has two cores, so three concurrent jobs compute the partition on both.
-    JavaRDD<Row> rdd = keys.javaRDD();
-    List<JavaFutureAction<Long>> jobs = Stream.generate(rdd::countAsync).limit(3).toList();
-    waitUntil(() -> jobs.stream().allMatch(JavaFutureAction::isDone));
+        cacheOnBothExecutors(
+            spark
+                .range(0, 10, 1, 1)
+                .withColumn("key", isRandom ? createRandomKey() : functions.lit("constant")),
+            markerDirectory);
     Dataset<Row> joined = spark.range(10).join(functions.broadcast(keys), "id");
     Dataset<Row> query = spark.createDataFrame(joined.javaRDD(), joined.schema()).union(keys);
     if (isRandom) {
@@ -225,6 +216,23 @@ final class ExecutorFaultTest {
           .hasSize(20)
           .isEqualTo(collectSortedJson(keys.union(keys)));
     }
+  }
+
+  static Dataset<Row> cacheOnBothExecutors(Dataset<Row> rows, Path markerDirectory) {
+    String markers = markerDirectory.toString();
+    Dataset<Row> keys =
+        addFault(
+                rows,
+                context -> {
+                  claimMarker(markers + "/executor-" + SparkEnv.get().executorId());
+                  waitUntil(() -> countFiles(Path.of(markers), "executor-.*") == 2);
+                })
+            .cache();
+    // An executor has two cores, so three concurrent jobs compute the partition on both.
+    JavaRDD<Row> rdd = keys.javaRDD();
+    List<JavaFutureAction<Long>> jobs = Stream.generate(rdd::countAsync).limit(3).toList();
+    waitUntil(() -> jobs.stream().allMatch(JavaFutureAction::isDone));
+    return keys;
   }
 
   private void drainListenerEvents() {

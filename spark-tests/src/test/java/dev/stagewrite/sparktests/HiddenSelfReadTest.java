@@ -6,6 +6,8 @@ import static dev.stagewrite.sparktests.TestSessions.expectFailure;
 import static dev.stagewrite.sparktests.TestSessions.readMetadataTable;
 import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
+import static dev.stagewrite.sparktests.TestSessions.restoreFirstVersion;
+import static dev.stagewrite.sparktests.TestSessions.runOnOtherThread;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -258,21 +259,65 @@ final class HiddenSelfReadTest {
   void attributesAnRddToTheVersionThatARollbackRestored() throws Exception {
     appendId(1);
     Dataset<Row> outdated = readIndirectly("pythonRddCollect");
-    Process rollback =
-        new ProcessBuilder(
-                System.getProperty("stagewrite.project-directory") + "/bin/stagewrite",
-                "rollback",
-                "--table=" + table,
-                "--version=1")
-            .redirectErrorStream(true)
-            .redirectOutput(inputDirectory.resolve("log").toFile())
-            .start();
-    assertThat(rollback.waitFor())
-        .as("%s", Files.readString(inputDirectory.resolve("log")))
-        .isZero();
+    restoreFirstVersion(table, inputDirectory);
     assertThatThrownBy(() -> overwriteTable(outdated)).hasMessageContaining("base-version=1");
     overwriteTable(readIndirectly("pythonRddCollect"));
     assertThat(readTable(spark, table).count()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsARollbackBetweenTheCreationOfAnRddAndItsScan() throws Exception {
+    appendId(1);
+    Dataset<Row> current = readTable(spark, table);
+    JavaRDD<Row> rdd = convertLikePySpark(current);
+    restoreFirstVersion(table, inputDirectory);
+    assertThatThrownBy(() -> overwriteTable(spark.createDataFrame(rdd.collect(), current.schema())))
+        .hasMessageContaining("base-version=1");
+    overwriteTable(readIndirectly("pythonRddCollect"));
+    assertThat(readTable(spark, table).count()).isEqualTo(1);
+  }
+
+  /** Expected to fail: Spark does not record when an RDD was created. */
+  @Test
+  void acceptsTheFirstRddAfterARollbackDuringTheApplication() throws Exception {
+    appendId(1);
+    restoreFirstVersion(table, inputDirectory);
+    Throwable refusal = catchThrowable(() -> overwriteTable(readIndirectly("pythonRddCollect")));
+    expectFailure(() -> assertThat(refusal).isNull());
+    assertThat(refusal).hasMessageContaining("base-version=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALaterAppendAfterAnotherThreadsCheckpointOfAMicroBatch(boolean isEager)
+      throws Exception {
+    joinStream(
+        functions.broadcast(readTable(spark, table)),
+        (batch, batchId) -> {
+          appendId(1);
+          runOnOtherThread(
+              () -> {
+                Dataset<Row> checkpoint = batch.localCheckpoint(isEager);
+                checkpoint.count();
+                assertThatThrownBy(() -> overwriteTable(checkpoint))
+                    .hasMessageContaining("base-version=2");
+              });
+        });
+    assertThat(readPointer(table)).startsWith("00002");
+  }
+
+  /** Expected to fail: local rows need not contain the rows of the latest collect(). */
+  @Test
+  void acceptsTheUnionOfAMicroBatchAndANewerCollect() throws Exception {
+    joinStream(
+        functions.broadcast(readTable(spark, table)),
+        (batch, batchId) -> {
+          appendId(1);
+          Throwable refusal =
+              catchThrowable(() -> overwriteTable(batch.union(readIndirectly("collect"))));
+          expectFailure(() -> assertThat(refusal).isNull());
+          assertThat(refusal).hasMessageContaining("base-version=2");
+        });
   }
 
   /** Expected to fail: Spark keeps no link between an ended micro-batch and its RDD. */
@@ -284,17 +329,6 @@ final class HiddenSelfReadTest {
     runOnOtherThread(() -> appendId(1));
     Throwable refusal = catchThrowable(() -> overwriteTable(outdated.join()));
     expectFailure(() -> assertThat(refusal).isNotNull());
-  }
-
-  /** Like a thread of a pool, it has none of the caller's local properties. */
-  private static void runOnOtherThread(Runnable action) {
-    CompletableFuture.runAsync(
-            () -> {
-              spark.sparkContext().setLocalProperties(new Properties());
-              action.run();
-            },
-            task -> new Thread(task).start())
-        .join();
   }
 
   /** Expected to fail: Spark does not record which RDD holds a broadcast. */

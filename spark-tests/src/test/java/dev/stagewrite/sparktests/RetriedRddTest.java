@@ -120,6 +120,45 @@ final class RetriedRddTest {
     assertRefused(convertToRdd(readTable(spark, source)));
   }
 
+  @Test
+  void comparesTheNumberOfIcebergSplitsIfAFunctionReadsPartitions() {
+    Path source = directory.resolve("source");
+    createWriter(spark.range(0, 6, 1, 3).toDF(), "append").save(source.toString());
+    appendRows(selectFirstRowsOfSplits(source, 1 << 30));
+    appendRows(selectFirstRowsOfSplits(source, 1 << 30));
+    assertRefused(selectFirstRowsOfSplits(source, 1 << 20));
+  }
+
+  private static Dataset<Row> selectFirstRowsOfSplits(Path source, long splitSizeBytes) {
+    Dataset<Row> rows =
+        spark
+            .read()
+            .format("iceberg")
+            .option("split-size", splitSizeBytes)
+            .load(TestSessions.getMetadataFile(source));
+    return spark.createDataFrame(
+        rows.javaRDD()
+            .mapPartitions(
+                split -> (split.hasNext() ? List.of(split.next()) : List.<Row>of()).iterator()),
+        rows.schema());
+  }
+
+  /** Expected to fail: Spark does not record whether a slice count is explicit or the default. */
+  @Test
+  void skipsTheRetryOfExplicitSlicesThatEqualedTheDefault() {
+    int sliceCount = spark.sparkContext().defaultParallelism();
+    appendRows(convertToRdd(selectFirstRowsOfSlices(sliceCount)));
+    spark.sparkContext().conf().set("spark.default.parallelism", "7");
+    try {
+      Throwable refusal =
+          catchThrowable(() -> appendRows(convertToRdd(selectFirstRowsOfSlices(sliceCount))));
+      expectFailure(() -> assertThat(refusal).isNull());
+      assertThat(refusal).hasMessageContaining("committed by another query");
+    } finally {
+      spark.sparkContext().conf().remove("spark.default.parallelism");
+    }
+  }
+
   private void assertRefused(Dataset<Row> rows) {
     assertThatThrownBy(() -> appendRows(rows))
         .hasMessageContainingAll("committed by another query", "version 1");

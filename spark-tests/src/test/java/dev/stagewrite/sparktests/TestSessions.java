@@ -1,5 +1,6 @@
 package dev.stagewrite.sparktests;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
@@ -10,10 +11,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -102,5 +106,29 @@ final class TestSessions {
 
   static String getMetadataFile(Path table) {
     return table.resolve("metadata/" + readPointer(table) + ".metadata.json").toString();
+  }
+
+  static void restoreFirstVersion(Path table, Path logDirectory) throws Exception {
+    Process rollback =
+        new ProcessBuilder(
+                System.getProperty("stagewrite.project-directory") + "/bin/stagewrite",
+                "rollback",
+                "--table=" + table,
+                "--version=1")
+            .redirectErrorStream(true)
+            .redirectOutput(logDirectory.resolve("log").toFile())
+            .start();
+    assertThat(rollback.waitFor()).as("%s", Files.readString(logDirectory.resolve("log"))).isZero();
+  }
+
+  /** Like a thread of a pool, it has none of the caller's local properties. */
+  static void runOnOtherThread(Runnable action) {
+    CompletableFuture.runAsync(
+            () -> {
+              SparkContext.getOrCreate().setLocalProperties(new Properties());
+              action.run();
+            },
+            task -> new Thread(task).start())
+        .join();
   }
 }

@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -29,32 +31,56 @@ final class BroadcastCaches {
   /** The prefix of the tag that Spark gives the job of a broadcast. */
   private static final String BROADCAST_TAG = "broadcast exchange";
 
+  /** The call sites of actions that execute a plan of their own, which no RDD can share. */
+  private static final Pattern TEMPORARY_PLAN_ACTION =
+      Pattern.compile(".*\\.(Dataset\\.(count|show|showString)\\(|DataFrameWriter\\.)");
+
   private final List<CachedRDDBuilder> caches;
 
   BroadcastCaches(SparkSession session, LogicalPlan query) {
     Set<RDD<?>> rdds = PlanNodes.listInputRdds(query, rdd -> true);
     int lastSqlRddId =
         rdds.stream().filter(SQLExecutionRDD.class::isInstance).mapToInt(RDD::id).max().orElse(-1);
-    List<CachedRDDBuilder> candidates =
+    caches =
         lastSqlRddId < 0
             ? List.of()
             : Stream.concat(
-                    CacheGuard.listIrreproducibleCaches(session, query),
-                    CacheGuard.listCachesOfLineage(session, rdds))
-                // cachedColumnBuffers() would start to compute an unfilled cache.
-                .filter(cache -> !cache.rowCountStats().isZero())
+                    selectBroadcastCaches(
+                        session,
+                        CacheGuard.listIrreproducibleCaches(session, query),
+                        lastSqlRddId,
+                        /* includesTemporaryPlans= */ true),
+                    selectBroadcastCaches(
+                        session,
+                        CacheGuard.listCachesOfLineage(session, rdds),
+                        lastSqlRddId,
+                        /* includesTemporaryPlans= */ false))
                 .toList();
+  }
+
+  private static Stream<CachedRDDBuilder> selectBroadcastCaches(
+      SparkSession session,
+      Stream<CachedRDDBuilder> caches,
+      int rddId,
+      boolean includesTemporaryPlans) {
+    // cachedColumnBuffers() would start to compute an unfilled cache.
+    List<CachedRDDBuilder> candidates =
+        caches.filter(cache -> !cache.rowCountStats().isZero()).toList();
     Set<Integer> rddIds =
-        candidates.isEmpty() ? Set.of() : listBroadcastRddIds(session.sparkContext(), lastSqlRddId);
-    caches =
-        candidates.stream()
-            .filter(cache -> rddIds.contains(cache.cachedColumnBuffers().id()))
-            .toList();
+        candidates.isEmpty()
+            ? Set.of()
+            : listBroadcastRddIds(session, rddId, includesTemporaryPlans);
+    return candidates.stream().filter(cache -> rddIds.contains(cache.cachedColumnBuffers().id()));
   }
 
   /** Returns the lineages of the broadcasts that were created before the RDD {@code rddId}. */
-  private static Set<Integer> listBroadcastRddIds(SparkContext context, int rddId) {
+  private static Set<Integer> listBroadcastRddIds(
+      SparkSession session, int rddId, boolean includesTemporaryPlans) {
+    SparkContext context = session.sparkContext();
     SchedulerHistory.awaitStatusStore(context);
+    Set<Object> temporaryJobIds = includesTemporaryPlans ? Set.of() : listTemporaryJobIds(session);
+    int lastPersistedId =
+        asJava(context.getPersistentRDDs()).values().stream().mapToInt(RDD::id).max().orElse(-1);
     Map<Object, List<Integer>> rddIdsByStage = new HashMap<>();
     SchedulerHistory.listStages(context)
         .forEach(
@@ -69,12 +95,23 @@ final class BroadcastCaches {
             asJava(job.stageIds()).stream()
                 .flatMap(stageId -> rddIdsByStage.getOrDefault(stageId, List.of()).stream())
                 .toList();
-        if (!rddIds.isEmpty() && Collections.max(rddIds) < rddId) {
+        if (!rddIds.isEmpty()
+            && Collections.max(rddIds) < rddId
+            // A temporary plan can have filled a later cache, which keeps the broadcast.
+            && (!temporaryJobIds.contains(job.jobId())
+                || Collections.max(rddIds) < lastPersistedId)) {
           found.addAll(rddIds);
         }
       }
     }
     return found;
+  }
+
+  private static Set<Object> listTemporaryJobIds(SparkSession session) {
+    return asJava(session.sharedState().statusStore().executionsList()).stream()
+        .filter(execution -> TEMPORARY_PLAN_ACTION.matcher(execution.details()).lookingAt())
+        .flatMap(execution -> asJava(execution.jobs()).keySet().stream())
+        .collect(Collectors.toSet());
   }
 
   boolean isEmpty() {

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
@@ -36,7 +37,7 @@ final class CacheCopies {
       implements Serializable {}
 
   /** It does not depend on the order of the rows. */
-  private record Checksum(long rowCount, long hashSum) implements Serializable {}
+  private record Checksum(long rowCount, long hashSum) {}
 
   private CacheCopies() {}
 
@@ -80,11 +81,12 @@ final class CacheCopies {
     return copies;
   }
 
+  /** Kryo cannot serialize records, so the elements of these RDDs are indexes and arrays. */
   private static List<Checksum> computeChecksums(CachedRDDBuilder cache, List<Copy> copies) {
     RDD<CachedBatch> batches =
         JavaSparkContext.fromSparkContext(cache.cachedColumnBuffers().sparkContext())
-            .parallelize(copies, copies.size())
-            .flatMap(CacheCopies::fetchBatches)
+            .parallelize(IntStream.range(0, copies.size()).boxed().toList(), copies.size())
+            .flatMap(index -> fetchBatches(copies.get(index)))
             .rdd();
     SparkPlan plan = cache.cachedPlan();
     StructType schema = plan.schema();
@@ -94,7 +96,11 @@ final class CacheCopies {
           .convertCachedBatchToInternalRow(batches, plan.output(), plan.output(), plan.conf())
           .toJavaRDD()
           .mapPartitions(rows -> List.of(computeChecksum(rows, schema)).iterator())
-          .collect();
+          .map(checksum -> new long[] {checksum.rowCount(), checksum.hashSum()})
+          .collect()
+          .stream()
+          .map(values -> new Checksum(values[0], values[1]))
+          .toList();
     } catch (Exception e) { // Scala throws the checked SparkException undeclared.
       if (listCopies(cache.cachedColumnBuffers()).containsAll(copies)) {
         throw e;

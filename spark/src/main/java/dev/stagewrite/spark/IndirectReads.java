@@ -151,9 +151,10 @@ final class IndirectReads {
                 Collectors.toMap(StageData::stageId, stage -> stage, (latest, earlier) -> latest));
     checkpoints = executions.stream().filter(matchAction(CHECKPOINT_ACTION)).toList();
     // The broadcasts and subqueries of a micro-batch are not in the lineage of its RDD.
-    addLatestRead(executions.stream().filter(execution -> isMicroBatchOf(execution, rdds)));
+    addMicroBatchRead(executions, rdds.stream().map(RDD::id).collect(Collectors.toSet()));
     boolean canHaveCollectedRows = hasLocalRows;
     List<SQLExecutionUIData> sources = resolveCheckpoints(checkpointIds);
+    Set<Integer> checkpointInputIds = listCheckpointInputIds(sources, checkpointIds);
     for (SQLExecutionUIData execution : sources) {
       versions.addAll(table.listExecutionVersions(execution));
       String plan = execution.physicalPlanDescription();
@@ -174,6 +175,7 @@ final class IndirectReads {
       addLatestRead(collects.stream());
       sources.addAll(collects);
     }
+    addMicroBatchRead(executions, checkpointInputIds);
     // The broadcasts and subqueries of a DataFrame's RDD ran before it, and are not in its lineage.
     int lastSqlRddId =
         rdds.stream().filter(SQLExecutionRDD.class::isInstance).mapToInt(RDD::id).max().orElse(-1);
@@ -287,14 +289,30 @@ final class IndirectReads {
                 <= microBatch.completionTime().get().toInstant().toEpochMilli());
   }
 
-  /** Returns true if {@code execution} is a running micro-batch whose RDD is among {@code rdds}. */
-  private static boolean isMicroBatchOf(SQLExecutionUIData execution, Set<RDD<?>> rdds) {
+  /** Returns the RDDs of the stages that computed eager and lazy checkpoints. */
+  private Set<Integer> listCheckpointInputIds(
+      List<SQLExecutionUIData> eagerCheckpoints, Set<Integer> lazyCheckpointIds) {
+    return Stream.concat(
+            eagerCheckpoints.stream().flatMap(this::listStages),
+            stageById.values().stream()
+                .filter(stage -> !Collections.disjoint(lazyCheckpointIds, asJava(stage.rddIds()))))
+        .flatMap(stage -> asJava(stage.rddIds()).stream())
+        .map(Integer.class::cast)
+        .collect(Collectors.toSet());
+  }
+
+  private void addMicroBatchRead(List<SQLExecutionUIData> executions, Set<Integer> rddIds) {
+    addLatestRead(executions.stream().filter(execution -> isMicroBatchOf(execution, rddIds)));
+  }
+
+  /** Returns true if {@code execution} is a running micro-batch whose RDD is in {@code rddIds}. */
+  private static boolean isMicroBatchOf(SQLExecutionUIData execution, Set<Integer> rddIds) {
     QueryExecution running = SQLExecution.getQueryExecution(execution.executionId());
     return running != null
         && isMicroBatch(execution)
         // toRdd() would execute the plan of a stream that has not called it.
         && RddDigest.readField(running.lazyToRdd(), "tryT") instanceof Success<?> result
-        && rdds.contains((RDD<?>) result.value());
+        && rddIds.contains(((RDD<?>) result.value()).id());
   }
 
   /** Returns the end of the last execution before {@code rdd}, whose creation has no time. */

@@ -85,6 +85,16 @@ final class RddDigest {
     }
   }
 
+  /** {@link #describeSplits} omits the number of splits. */
+  private static void addSplitCounts(ObjectDigest digest, RDD<?> root) {
+    Set<RDD<?>> rdds = PlanNodes.listLineage(List.of(root), rdd -> true);
+    List<Integer> splitCounts =
+        rdds.stream().filter(DataSourceRDD.class::isInstance).map(RDD::getNumPartitions).toList();
+    if (!splitCounts.isEmpty() && canDependOnSlices(rdds)) {
+      digest.addText("splitCounts=" + splitCounts);
+    }
+  }
+
   private static boolean canDependOnSlices(Set<RDD<?>> rdds) {
     List<RDD<?>> pythonRdds = rdds.stream().filter(PythonRDD.class::isInstance).toList();
     // PySpark's own conversions of rows call mapPartitions.
@@ -116,6 +126,7 @@ final class RddDigest {
     Optional<List<Object>> definitions = findDefinitions(root, RddDigest::addSqlDefinition);
     definitions.ifPresent(values -> values.forEach(digest::addObject));
     addSliceCounts(digest, root);
+    addSplitCounts(digest, root);
     return definitions.isPresent() && digest.isComparable()
         ? digest.formatDigest()
         : formatIdentity(root);

@@ -2,15 +2,20 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceRDD;
@@ -26,16 +31,29 @@ import org.apache.spark.ui.scope.RDDOperationNode;
  */
 final class StageScans {
   private static final String SCAN_PREFIX = "BatchScan ";
+  private static final int MAXIMUM_TIMESTAMP_COUNT = 10_000;
+
+  /** When certain RDD ids were allocated. An RDD with a higher id was created later. */
+  private static final Map<SparkContext, NavigableMap<Integer, Long>> TIMESTAMPS_BY_CONTEXT =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   private final SparkSession session;
   private final TableReads table;
   private final List<StageData> stages;
+  private final NavigableMap<Integer, Long> timestampByRddId;
   private final Map<String, Boolean> isTargetByName = new HashMap<>();
 
   StageScans(SparkSession session, TableReads table, List<StageData> stages) {
     this.session = session;
     this.table = table;
     this.stages = stages;
+    timestampByRddId =
+        TIMESTAMPS_BY_CONTEXT.computeIfAbsent(
+            session.sparkContext(), context -> new ConcurrentSkipListMap<>());
+    timestampByRddId.put(session.sparkContext().newRddId(), System.currentTimeMillis());
+    if (timestampByRddId.size() > MAXIMUM_TIMESTAMP_COUNT) {
+      timestampByRddId.pollFirstEntry();
+    }
   }
 
   /** Returns the ids of the RDDs that scan the table in {@code stage}. */
@@ -85,14 +103,18 @@ final class StageScans {
 
   /**
    * Returns the version that was current when a stage first computed the RDD {@code rddId}, or
-   * empty if the stage read a dropped table of the same name.
+   * empty if the stage read a dropped table of the same name. If the RDD may have been created
+   * before a rollback, it returns the rolled-back version.
    */
   Optional<Long> findVersion(int rddId) {
+    Map.Entry<Integer, Long> previous = timestampByRddId.lowerEntry(rddId);
+    long earliestCreationMillis =
+        previous == null ? session.sparkContext().startTime() : previous.getValue();
     return stages.stream()
         .filter(stage -> stage.rddIds().contains(rddId) && stage.submissionTime().isDefined())
         .map(stage -> stage.submissionTime().get().toInstant().toEpochMilli())
         .min(Long::compare)
-        .flatMap(table::findVersionAt);
+        .flatMap(scanMillis -> table.findHighestVersion(earliestCreationMillis, scanMillis));
   }
 
   private Stream<Integer> listScanRddIds(RDDOperationCluster cluster) {

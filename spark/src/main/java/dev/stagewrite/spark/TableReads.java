@@ -8,6 +8,7 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableIdentity;
 import java.lang.reflect.Method;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -202,13 +203,25 @@ record TableReads(TableIdentity identity, TableHead head) {
     return getLatestVersion(snapshot -> snapshot.timestampMillis() <= timeMillis);
   }
 
-  /** Returns the last expired version for an earlier time, or empty if none has expired. */
-  Optional<Long> findVersionAt(long timeMillis) {
+  /**
+   * Returns the highest version that was current from {@code startMillis} to {@code endMillis}. For
+   * a period before all snapshots it returns the last expired version, or empty if there is none.
+   */
+  Optional<Long> findHighestVersion(long startMillis, long endMillis) {
+    long highestVersion =
+        head.metadata().snapshotLog().stream()
+            .filter(
+                entry ->
+                    entry.timestampMillis() > startMillis && entry.timestampMillis() <= endMillis)
+            .map(entry -> entry.snapshotId())
+            .map(head.metadata()::snapshot)
+            .filter(Objects::nonNull)
+            .map(Snapshot::sequenceNumber)
+            .reduce(getVersionAt(startMillis), Math::max);
     long lastExpiredVersion =
         head.metadata().snapshots().stream().mapToLong(Snapshot::sequenceNumber).min().orElse(1)
             - 1;
-    return Optional.of(Math.max(getVersionAt(timeMillis), lastExpiredVersion))
-        .filter(version -> version > 0);
+    return Optional.of(Math.max(highestVersion, lastExpiredVersion)).filter(version -> version > 0);
   }
 
   private long getVersion(Object snapshotId) {
