@@ -7,6 +7,6 @@
 **Cause.** DuckDB's `filter_pushdown` passes every `DISTINCT ON` that has no `ORDER BY`.
 
 **Fix.** `QueryGuards` adds `OFFSET 0`, which no filter passes. The planner drops it again, so the query stays divided.
-**Cost:** such a filter prunes no files, unless it [compares a key with constants](bug-distinct-on-blocks-key-filter.md).
+**Cost:** such a filter prunes no files, even if it reads only the keys.
 
 **Test.** `AggregateOrderTest.optimizersKeepTheSelectedRows`. Both of its cases failed without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB turns `last(x ORDER BY key)` into `arg_max`, which keeps the first of equal keys.
 
-**Fix.** A correlated `last` takes the last element of the sorted list. In an undivided query, a sequence breaks the ties of all calls with exported keys.
+**Fix.** A correlated `last` takes the last element of the sorted list. In an undivided query, a sequence breaks the ties of the calls with exported keys, except [a single call over a sort](bug-correlated-aggregate-runs-for-each-row.md).
 **Cost:** that list holds the subquery's values in memory.
 
 **Tests.** Cases of `CorrelatedOrderTest.subqueryFollowsTheOrderOfItsRows` and `AggregateOrderTest.optimizersKeepTheSelectedRows`.

@@ -31,7 +31,8 @@ public final class AggregateOrderGuard {
   private static final String FUNCTIONS = NUMBERED_FUNCTIONS + "|" + ARENA_FUNCTIONS;
   private static final Pattern CALL_PATTERN =
       Pattern.compile("(?i)\\b(" + FUNCTIONS + ")\"?\\s*(\\(|/\\*|--)");
-  static final Pattern DISTINCT_ON_PATTERN = Pattern.compile("(?i)\\bDISTINCT\\s*(ON\\b|/\\*|--)");
+  private static final Pattern DISTINCT_ON_PATTERN =
+      Pattern.compile("(?i)\\bDISTINCT\\s*(ON\\b|/\\*|--)");
 
   /** The row number that {@link OrderKeyExporter} selects beside an unnest. */
   private static final String EXPORTED_ROW_NUMBER =
@@ -99,10 +100,9 @@ public final class AggregateOrderGuard {
             .toList();
     List<ObjectNode> sortedCalls =
         listNodes(query).stream()
-            .filter(
-                call ->
-                    getOrderColumn(call).startsWith(CorrelatedOrderGuard.KEY_PREFIX)
-                        && !calls.contains(call))
+            .filter(TreeEditor::isQuery)
+            .flatMap(select -> listTieSensitiveCalls(select).stream())
+            .filter(call -> !calls.contains(call))
             .toList();
     if (calls.isEmpty()
         && sortedCalls.isEmpty()
@@ -125,16 +125,30 @@ public final class AggregateOrderGuard {
     sortedCalls.forEach(
         call -> call.withArray("/order_bys/orders").add(createRowOrder(trees).at("/orders/0")));
     rowNumbers.forEach(call -> trees.replaceExpression(call, ROW_NUMBER));
-    for (ObjectNode union : listNodes(query)) {
-      union
-          .path("children")
-          .valueStream()
-          .filter(distinctSelects::contains)
-          .forEach(branch -> sortByPositions(trees, union, branch));
-    }
     distinctSelects.forEach(select -> addArenaColumn(trees, select));
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
     return trees.formatQuery(query) + "\n";
+  }
+
+  /**
+   * Returns the calls with exported keys, except the only call over a sort, which may break its
+   * ties in any order. The sequence makes a correlated subquery run for each outer row.
+   */
+  private static List<ObjectNode> listTieSensitiveCalls(JsonNode select) {
+    List<ObjectNode> calls =
+        TreeEditor.listOwnNodes(select).stream()
+            .filter(call -> getOrderColumn(call).startsWith(CorrelatedOrderGuard.KEY_PREFIX))
+            .toList();
+    return calls.size() == 1 && readsSortedSubquery(select) ? List.of() : calls;
+  }
+
+  private static boolean readsSortedSubquery(JsonNode select) {
+    JsonNode input = select.at("/from_table/subquery/node");
+    return hasType(input, "SELECT_NODE")
+        && !select.hasNonNull("where_clause")
+        && input.findValue("setop_type") == null
+        && (!TreeEditor.findModifier(input, "ORDER_MODIFIER").isMissingNode()
+            || readsSortedSubquery(input));
   }
 
   /** In a correlated subquery, this window gets partitions, and numbers their rows in any order. */
@@ -171,21 +185,6 @@ public final class AggregateOrderGuard {
 
   private static String getOrderColumn(JsonNode call) {
     return TreeEditor.getColumnName(call.at("/order_bys/orders/0/expression"));
-  }
-
-  /** The ORDER BY of {@code union} cannot match the expressions of a wrapped {@code branch}. */
-  private static void sortByPositions(TreeEditor trees, JsonNode union, JsonNode branch) {
-    JsonNode items = branch.path("select_list");
-    if (items.findValuesAsText("class").contains("STAR") || QueryGuards.hasUnnest(branch)) {
-      return;
-    }
-    List<String> expressions = items.valueStream().map(trees::formatExpression).toList();
-    for (JsonNode key : QueryGuards.listSortKeys(union).toList()) {
-      int index = expressions.indexOf(trees.formatExpression(key));
-      if (index >= 0 && TreeEditor.countColumns(key) > 0 && key.path("column_names").size() != 1) {
-        trees.replaceExpression((ObjectNode) key, String.valueOf(index + 1));
-      }
-    }
   }
 
   /** As {@link #ARENA_CONDITION}, for DISTINCT ON, which has no HAVING. */
@@ -225,7 +224,7 @@ public final class AggregateOrderGuard {
    * Returns whether the order of its input decides the rows of a SELECT DISTINCT ON. A join or an
    * aggregate has no order, and a select list of only the keys has no choice.
    */
-  static boolean selectsFirstRows(JsonNode select) {
+  private static boolean selectsFirstRows(JsonNode select) {
     JsonNode keys = select.at("/modifiers/0/distinct_on_targets");
     return !keys.isEmpty()
         && select.path("modifiers").valueStream().noneMatch(modifier -> modifier.has("orders"))

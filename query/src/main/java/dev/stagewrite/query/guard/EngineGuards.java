@@ -48,9 +48,7 @@ public final class EngineGuards {
     if (ChainedCalls.rewriteQuery(trees, query)) {
       return rewriteSql(engine, trees.formatQuery(query) + "\n", inputs);
     }
-    String orderedSql =
-        CorrelatedOrderGuard.rewriteSql(
-            engine, DistinctKeyFilters.rewriteSql(engine, sql, inputs), inputs);
+    String orderedSql = CorrelatedOrderGuard.rewriteSql(engine, sql, inputs);
     if (!orderedSql.equals(sql)) {
       sql = orderedSql;
       query = trees.parseQuery(sql);

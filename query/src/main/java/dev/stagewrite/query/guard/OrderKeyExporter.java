@@ -182,11 +182,20 @@ final class OrderKeyExporter {
                     .anyMatch(part -> part.asText().equalsIgnoreCase(name)));
   }
 
-  /** Returns the references to the whole row of the table {@code name}. */
+  /**
+   * Returns the references to the whole row of the table {@code name}. An uncorrelated subquery has
+   * none.
+   */
   private List<ObjectNode> listRowReferences(ObjectNode select, String name) {
     List<ObjectNode> references =
         streamReferences(select, name)
             .filter(node -> node.path("column_names").size() == 1)
+            .filter(
+                node ->
+                    scopes.listAncestors(node).stream()
+                        .filter(TreeEditor::isQuery)
+                        .takeWhile(query -> !query.equals(select))
+                        .allMatch(scopes::isCorrelated))
             .toList();
     String column = Sql.quoteIdentifier(name) + "." + Sql.quoteIdentifier(name);
     return references.isEmpty()

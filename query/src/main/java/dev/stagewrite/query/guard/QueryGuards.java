@@ -105,7 +105,7 @@ final class QueryGuards {
     return !entries.isEmpty();
   }
 
-  static boolean mayRemoveRows(JsonNode limit) {
+  private static boolean mayRemoveRows(JsonNode limit) {
     return limit.hasNonNull("limit") || !limit.at("/offset/literal/text").asText().equals("0");
   }
 
@@ -167,7 +167,7 @@ final class QueryGuards {
                     modifier.path("distinct_on_targets").valueStream()));
   }
 
-  static boolean hasUnnest(JsonNode select) {
+  private static boolean hasUnnest(JsonNode select) {
     return listOwnNodes(select.path("select_list")).stream()
         .anyMatch(node -> isCall(node, "unnest", "unlist"));
   }

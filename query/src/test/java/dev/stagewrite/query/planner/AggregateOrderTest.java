@@ -1,6 +1,7 @@
 package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
@@ -170,6 +171,7 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           WITH s AS (SELECT id % 2 AS k, sum(COLUMNS('id'))::BIGINT FROM t GROUP BY ALL ORDER BY id DESC) FROM s WHERE id > (SELECT 0) LIMIT 1 => 1|20250000
           WITH s AS (SELECT *, -id AS id FROM t ORDER BY id) SELECT id FROM s WHERE id >= (SELECT min(id) FROM t) LIMIT 1 => 8999
           SELECT count(*) AS n FROM (SELECT DISTINCT ON (COLUMNS(*)) * FROM (SELECT id % 10 AS k FROM t ORDER BY id) WHERE k >= (SELECT 0)) => 10
+          WITH id AS (SELECT id AS n FROM t ORDER BY n DESC) FROM id WHERE n < (SELECT avg(id) FROM t) LIMIT 1 => 4499
           SELECT sum(x)::INT AS n FROM (SELECT unnest([1, 10, 100]) AS x FROM (FROM t ORDER BY id % 2) WHERE id > (SELECT 3) LIMIT 3) => 111
           SELECT DISTINCT [first(id), last(id)] = list_select(list(id), [1, count(*)]) AS is_aligned FROM (FROM t ORDER BY id % 2) WHERE id >= (SELECT 0) GROUP BY id % 2 => true
           """)
@@ -215,19 +217,62 @@ class AggregateOrderTest extends GuardedQueryTestBase {
       quoteCharacter = '`',
       textBlock =
           """
-          WITH d AS (SELECT DISTINCT ON (id, kind) id, kind, val::INT AS n FROM t) SELECT n FROM d WHERE kind = 'size' => 12
-          SELECT n FROM (SELECT DISTINCT ON (id) *, val::INT AS n FROM t WHERE id > 0) d WHERE d.id IN (1, '5'::INT) AND n > 0 => 12
           WITH d AS (SELECT DISTINCT ON (id) * FROM t) SELECT (SELECT count(*) FROM d) AS n FROM d WHERE id = 1 => 2
           SELECT n FROM (SELECT DISTINCT ON (id) id, count(*) OVER () AS n FROM t) WHERE id = 1 => 2
           SELECT count(*) AS n FROM (SELECT DISTINCT ON (id) * FROM t OFFSET 1) WHERE id = 1 OR kind = 'colour' => 1
           SELECT n FROM (SELECT DISTINCT ON (id) id, 3 - id FROM t) d(n, id) WHERE id = 1 => 2
           SELECT kind FROM (SELECT DISTINCT ON (id) 3 - id AS id, kind FROM t) WHERE id = 1 => colour
-          SELECT DISTINCT ON (t.id) t.id, t.kind FROM t UNION ALL SELECT 9, 'z' ORDER BY t.id LIMIT 1 => 1|size
+          SELECT id FROM (SELECT DISTINCT ON (val) * FROM t) WHERE kind = 'size' AND val = 12 => 1
           """)
   void distinctOnKeepsKeyFiltersAndNames(String sql, String expectedRow) {
     fixture.addInput(
         "t", "FROM (VALUES (1, 'size', '12'), (2, 'colour', 'red')) v(id, kind, val)", 1);
     assertRows(sql, expectedRow);
+  }
+
+  @Test
+  void distinctOnFilterAffectsOnlyItsReader() {
+    String sql =
+        """
+        WITH d AS (SELECT DISTINCT ON (id) * FROM t)
+        SELECT (SELECT count(*) FROM query_table('d')) AS row_count FROM d WHERE id = 1
+        """;
+    assertThat(
+            queryRows(
+                publishRows(
+                    fixture.createRequest("SELECT range AS id, -range AS price FROM range(3)")),
+                sql))
+        .containsExactly("3");
+  }
+
+  /** The local query cannot bind this sort key, and must not sort by another column instead. */
+  @Test
+  void unionByNameSortsByItsKeyOrIsRefused() {
+    fixture.addInput("t", "FROM (VALUES (1, 30), (2, 20), (3, 10)) v(id, price)", 1);
+    String sql =
+        """
+        SELECT 99 AS price, 9 AS id UNION ALL BY NAME SELECT DISTINCT ON (t.id) t.id, t.price FROM t
+        ORDER BY %s LIMIT 1
+        """;
+    assertRows(sql.formatted("id"), "30|1");
+    assertJobRows("UTC", sql.formatted("t.id"), "30|1");
+    Table table = publishRows(fixture.createRequest("FROM t"));
+    assertThatThrownBy(() -> queryRows(table, sql.formatted("t.id")))
+        .hasMessageContaining("Could not ORDER BY column");
+  }
+
+  /** A volatile subquery runs for each outer row. */
+  @Test
+  void singleCallOverSortedSubqueryUsesNoSequence(@TempDir Path scratchRoot) {
+    try (Engine engine = new Engine(EngineSettings.of(scratchRoot, 1))) {
+      String sql =
+          """
+          SELECT (SELECT list(id) FROM (SELECT id FROM range(9) i(id) WHERE id % 2 = k ORDER BY id DESC LIMIT 3)) AS ids
+          FROM range(2) o(k)
+          """;
+      assertThat(AggregateOrderGuard.rewriteSql(engine, EngineGuards.rewriteSql(engine, sql)))
+          .doesNotContain("nextval");
+    }
   }
 
   @Test
