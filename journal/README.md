@@ -525,6 +525,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [python-refusal-forgets-submission](bug-python-refusal-forgets-submission.md) | A refused `run_job` hid the outcome of `submit_job` |
 | [slow-fetch-beside-failing-worker](bug-slow-fetch-beside-failing-worker.md) | One failing worker stopped a job during a slow fetch |
 | [sorted-cte-makes-recursion-endless](bug-sorted-cte-makes-recursion-endless.md) | A sorted CTE kept LIMIT from ending a recursive CTE |
+| [copied-check-reads-source-table](bug-copied-check-reads-source-table.md) | A copied stored check reads the input that has its source's name |
+| [csv-average-ratings-refuse-last-row](bug-csv-average-ratings-refuse-last-row.md) | A last CSV row is refused if it is the sum of the rows that are not rated `Average` |
+| [csv-total-after-abbreviated-averages](bug-csv-total-after-abbreviated-averages.md) | Group rows such as `Avg` hide a CSV total |
+| [job-commit-of-published-job-is-invalid](bug-job-commit-of-published-job-is-invalid.md) | `job commit` exits 2 for a published job while its catalog answers 401 |
+| [replaced-table-keeps-outcome-unknown](bug-replaced-table-keeps-outcome-unknown.md) | `run` always exits 5 for a COMMITTING job whose catalog table was replaced |
+| [spark-cache-broadcast-by-earlier-query](bug-spark-cache-broadcast-by-earlier-query.md) | Spark refused a cache's RDD because an earlier query had broadcast the cache |
+| [spark-iceberg-split-count](bug-spark-iceberg-split-count.md) | Spark skipped a write with another Iceberg split size |
+| [spark-kryo-cache-copies](bug-spark-kryo-cache-copies.md) | With Kryo, Spark could not write a cache that two executors had filled |
+| [spark-micro-batch-checkpoint](bug-spark-micro-batch-checkpoint.md) | A Spark overwrite with another thread's checkpoint of a micro-batch erased an append |
+| [spark-rdd-before-rollback](bug-spark-rdd-before-rollback.md) | A Spark overwrite published rolled-back rows again |
+| [spark-slices-and-union-refusals](bug-spark-slices-and-union-refusals.md) | Open: Spark refuses a retry with explicit slices, and a union with a newer collect() |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |
