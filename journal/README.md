@@ -536,6 +536,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [spark-micro-batch-checkpoint](bug-spark-micro-batch-checkpoint.md) | A Spark overwrite with another thread's checkpoint of a micro-batch erased an append |
 | [spark-rdd-before-rollback](bug-spark-rdd-before-rollback.md) | A Spark overwrite published rolled-back rows again |
 | [spark-slices-and-union-refusals](bug-spark-slices-and-union-refusals.md) | Open: Spark refuses a retry with explicit slices, and a union with a newer collect() |
+| [airflow-thread-pool-hangs](bug-airflow-thread-pool-hangs.md) | Airflow operators on a thread pool hung |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

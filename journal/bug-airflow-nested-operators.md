@@ -25,3 +25,5 @@ If a task is split into tasks with new ids and the same query, and an old run is
 
 **Test.** `test_job_id_omits_task_id_of_nested_operator` fails with the first fix. `test_refuses_second_append_of_try` and `test_try_overwrites_table_several_times` fail without the record.
 `test_refuses_second_append_of_one_task` replaces the first fix's test, which expected three appends.
+
+A tester of this fix noted one more cost: a task that overwrites a table and then appends to it now fails at the append. In 0.2.0 it could work until a clear.

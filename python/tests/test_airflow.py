@@ -49,6 +49,21 @@ def load(item):
 with DAG("nested"):
     load(0)
     load.override(task_id="mapped").expand(item=[1, 2])
+
+@task
+def load_concurrently(**context):
+    import concurrent.futures, faulthandler
+    warehouse = context["var"]["value"].get("warehouse")
+    def write_table(index):
+        StagewriteOperator(task_id="inner", conn_id="stagewrite", table=f"{warehouse}/table{index}",
+                           sql=f"SELECT {index} AS id").execute(context)
+    # Ends a task that hangs.
+    faulthandler.dump_traceback_later(60, file=2, exit=True)
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(write_table, range(8)))
+
+with DAG("threaded"):
+    load_concurrently()
 """
 
 SEVERAL_OPERATORS_DAG = """
@@ -316,6 +331,14 @@ def test_operator_without_dag_inside_task(airflow, cluster, tmp_path):
 
     assert {state for state, _ in run.await_tasks().values()} == {"success"}
     assert sorted(cluster.read_rows(tmp_path / "items")) == [[0], [1], [2]]
+
+
+def test_operators_on_thread_pool(airflow, cluster, tmp_path):
+    run = DagRun(airflow, "threaded", "2025-01-17", tmp_path)
+
+    assert run.await_tasks() == {"load_concurrently": ("success", 1)}
+    for index in range(8):
+        assert cluster.read_rows(tmp_path / f"table{index}") == [[index]]
 
 
 def test_refuses_second_append_of_one_task(airflow, cluster, tmp_path):

@@ -1,6 +1,7 @@
 """The operator for Apache Airflow 3."""
 
 import re
+import threading
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -21,6 +22,8 @@ _RUN_VARIABLE = re.compile(
 )
 # Keyed by task instance id and try number, because dag.test() runs all in one process.
 _REPORTED_JOBS_BY_TRY: dict[tuple[str, int], list[JobKey]] = {}
+# A task's channel to Airflow's supervisor hangs if two threads use it concurrently.
+_SUPERVISOR_LOCK = threading.Lock()
 
 
 class StagewriteOperator(BaseOperator):
@@ -141,11 +144,13 @@ class StagewriteOperator(BaseOperator):
     def _create_client(self) -> Client:
         if self.conn_id is None:
             return Client()
-        connection = BaseHook.get_connection(self.conn_id)
+        with _SUPERVISOR_LOCK:
+            connection = BaseHook.get_connection(self.conn_id)
+            extra = connection.extra_dejson
         return Client(
-            connection.extra_dejson.get("coordinators", ""),
+            extra.get("coordinators", ""),
             connection.password or "",
-            tls_ca=connection.extra_dejson.get("tls_ca"),
+            tls_ca=extra.get("tls_ca"),
         )
 
     def _describe_attempt(self, context: Context) -> scheduling.TaskAttempt:
@@ -197,7 +202,10 @@ class StagewriteOperator(BaseOperator):
     def _list_removed_task_ids(self, context: Context) -> list[str]:
         """Return the ids of the run's tasks that the DAG no longer has."""
         instance = context["ti"]
-        states = instance.get_task_states(instance.dag_id, run_ids=[instance.run_id])
+        with _SUPERVISOR_LOCK:
+            states = instance.get_task_states(
+                instance.dag_id, run_ids=[instance.run_id]
+            )
         task_ids: set[str] = set()
         for name, state in states.get(instance.run_id, {}).items():
             if state == "removed":
