@@ -537,6 +537,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [spark-rdd-before-rollback](bug-spark-rdd-before-rollback.md) | A Spark overwrite published rolled-back rows again |
 | [spark-slices-and-union-refusals](bug-spark-slices-and-union-refusals.md) | Open: Spark refuses a retry with explicit slices, and a union with a newer collect() |
 | [airflow-thread-pool-hangs](bug-airflow-thread-pool-hangs.md) | Airflow operators on a thread pool hung |
+| [correlated-aggregate-runs-for-each-row](bug-correlated-aggregate-runs-for-each-row.md) | A correlated aggregate of sorted rows runs for each outer row |
+| [correlated-last-collects-all-rows](bug-correlated-last-collects-all-rows.md) | A correlated last() of a sorted CTE is slow |
+| [cte-named-like-column-is-refused](bug-cte-named-like-column-is-refused.md) | A sorted CTE with the name of a column is refused |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

@@ -1,6 +1,6 @@
 # Tests of the later fixes
 
-Independent testers (models) each took one group of the fixes after 24af94ca. These finds are open; all but the last of the cluster pass at c601b19.
+Independent testers (models) each took one group of the fixes after 24af94ca. These finds were open then; all but the last of the cluster pass at c601b19.
 
 | Part | Find | Cause |
 |---|---|---|
