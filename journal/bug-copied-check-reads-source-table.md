@@ -1,7 +1,17 @@
-# A copied stored check reads the input that has its source's name
+# A copied stored check read the input that had its source's name
 
-**Found by** an independent tester (a model) of the fixes of catalogs and inputs. It is open, and no fix was tried.
+**Found by** an independent tester (a model) of the fixes of catalogs and inputs.
 
-**Cause.** Another engine copied a table's properties, and a backfill of the copy has the source as an input of that name. Since [copied paths are ignored](bug-copied-properties-rebind-check.md), the check reads that input, as in 0.2.0. The name is ambiguous, so a fix must refuse the job.
+**Symptom.** Another engine copied a table's properties, and a backfill of the copy had the source as an input of that name. A violation was published.
 
-**Test.** `known-issues/copied_check_reads_source_table.py` is expected to fail.
+**Cause.** Since [copied paths are ignored](bug-copied-properties-rebind-check.md), the check read that input, as in 0.2.0. So did the check of a table
+that only 0.2.0 had written [before its rename](bug-stored-check-after-catalog-rename.md).
+
+**Fix.** The name is ambiguous, so `CheckBinder` refuses the job if a stored check reads neither `t` nor the table, but an input with a copied name or
+the name of the table's directory.
+
+**Limits.** A check that also reads `t` is accepted: it has the form of an ordinary comparison of the result with an input, and a table named
+`gold_invoices` may well lie in a directory `invoices`. A `compact` runs no stored check, and replaces the copied names.
+
+**Tests.** `CatalogCorrectionTest.refusesStoredCheckThatReadsInputInPlaceOfTable` failed without the fix in all three cases.
+`known-issues/stored_check_misses_unrecorded_name.py` is expected to fail for the first limit.

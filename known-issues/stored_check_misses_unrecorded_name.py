@@ -1,4 +1,7 @@
-"""A stored check reads an input named as its catalog table was under release 0.2.0."""
+"""A stored check reads an input named as its catalog table was under release 0.2.0.
+
+It also reads t, like a check that compares the result with an input.
+"""
 
 from support.catalog import start_catalog
 from support.commands import run_checked, run_command
@@ -15,7 +18,10 @@ OPTIONS = (
     "--input",
     f"invoices={source}",
 )
-CHECK = "stagewrite.check.unique=SELECT id FROM invoices GROUP BY 1 HAVING count(*) > 1"
+CHECK = (
+    "stagewrite.check.unique=FROM t WHERE id IN "
+    "(SELECT id FROM invoices GROUP BY 1 HAVING count(*) > 1)"
+)
 run_checked(
     *("run", "--table", "iceberg://lake/billing/invoices", "--job-id", "night-1"),
     *(*OPTIONS, "--property", CHECK),

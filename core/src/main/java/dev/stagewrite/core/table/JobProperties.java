@@ -59,9 +59,11 @@ public record JobProperties(TableHead head) {
   }
 
   static List<String> listStatePaths(TableMetadata metadata) {
-    if (hasCopiedProperties(metadata)) {
-      return List.of();
-    }
+    return hasCopiedProperties(metadata) ? List.of() : decodeStatePaths(metadata);
+  }
+
+  /** Returns the recorded state paths, even if they were copied from another table. */
+  static List<String> decodeStatePaths(TableMetadata metadata) {
     String value = metadata.properties().getOrDefault(STATE_PATHS_PROPERTY, "[]");
     return List.of(Json.decodeValue(value.getBytes(UTF_8), String[].class));
   }

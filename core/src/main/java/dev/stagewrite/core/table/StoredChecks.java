@@ -23,6 +23,9 @@ public final class StoredChecks {
 
   private static final String FORMER_NAMES_PROPERTY = "stagewrite.former-names";
 
+  /** What can follow a table's name in its location: Trino appends a UUID. */
+  private static final Pattern DIRECTORY_SUFFIX = Pattern.compile("(-[0-9a-f]{32})?/*$");
+
   private StoredChecks() {}
 
   /**
@@ -64,10 +67,25 @@ public final class StoredChecks {
         Json.decodeValue(
             metadata.property(FORMER_NAMES_PROPERTY, "[]").getBytes(StandardCharsets.UTF_8),
             String[].class));
-    for (String path : JobProperties.listStatePaths(metadata)) {
-      names.add(path.substring(path.lastIndexOf('/') + 1));
-    }
+    JobProperties.listStatePaths(metadata).forEach(path -> names.add(getLastSegment(path)));
     return names;
+  }
+
+  /**
+   * Returns whether a stored check may use {@code name} for its table without a record of that: it
+   * is the name of the table's directory, which a rename in a catalog keeps, or of a table whose
+   * properties another engine copied.
+   */
+  public static boolean isPossibleFormerName(TableMetadata metadata, String name) {
+    return Stream.concat(
+            Stream.of(DIRECTORY_SUFFIX.matcher(metadata.location()).replaceFirst("")),
+            JobProperties.decodeStatePaths(metadata).stream())
+        .map(StoredChecks::getLastSegment)
+        .anyMatch(name::equalsIgnoreCase);
+  }
+
+  private static String getLastSegment(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
   }
 
   /** Returns whether {@code sql} is a stored check of the table. */

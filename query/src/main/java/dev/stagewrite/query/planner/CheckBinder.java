@@ -65,10 +65,15 @@ public final class CheckBinder {
       formerNames.forEach(name -> schemas.putIfAbsent(name, toColumns(schema)));
       try (Engine engine = session.openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
         SelectStatement statement = SelectStatement.parse(engine, check);
-        new BoundQuery(
+        BoundQuery query =
+            new BoundQuery(
                 engine,
                 statement.withSql(EngineGuards.rewriteSql(engine, statement.sql(), schemas)),
-                schemas)
+                schemas);
+        if (isStored && head.isPresent()) {
+          refuseAmbiguousInput(head.get(), query.getScannedInputs(), visibleInputs.keySet());
+        }
+        query
             .findColumnsRead()
             .forEach(
                 (name, columns) -> {
@@ -86,6 +91,22 @@ public final class CheckBinder {
       } catch (StagewriteException e) {
         throw new StagewriteException(
             e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Refuses a stored check that reads no new row, but an input that may have its table's name. */
+  private static void refuseAmbiguousInput(
+      TableHead head, Set<String> scannedNames, Set<String> inputNames) {
+    if (!scannedNames.stream()
+        .allMatch(name -> inputNames.contains(name) || name.equals(BASE_NAME))) {
+      return;
+    }
+    for (String name : scannedNames) {
+      if (inputNames.contains(name) && StoredChecks.isPossibleFormerName(head.metadata(), name)) {
+        throw StagewriteException.ofInvalidInput(
+            "'%s' is an input and can be a former name of the table, which this stored check does not otherwise read. Store the check again with the table's present name, or with another name for the input",
+            name);
       }
     }
   }

@@ -35,6 +35,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.iceberg.FileMetadata;
@@ -45,6 +46,8 @@ import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrects a catalog's table that has a required column, delete files and two partition specs. */
 class CatalogCorrectionTest {
@@ -215,6 +218,66 @@ class CatalogCorrectionTest {
       assertFailure(() -> appender.apply(-1), ErrorCode.VERIFICATION_MISMATCH, "NOT IN");
       assertThat(appender.apply(1).rowCount()).isEqualTo(1);
       assertFailure(() -> appender.apply(-2), ErrorCode.VERIFICATION_MISMATCH, "NOT IN");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"copied properties", "invoices", "invoices-0123456789abcdef0123456789abcdef"})
+  void refusesStoredCheckThatReadsInputInPlaceOfTable(String origin) throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Table invoices = createTable(catalog);
+      boolean isCopy = origin.equals("copied properties");
+      if (!isCopy) {
+        invoices
+            .updateLocation()
+            .setLocation(Location.of(directory.resolve(origin)).toString())
+            .commit();
+      }
+      String row = "SELECT 1::BIGINT AS id, 5::BIGINT AS amount";
+      Location input = Location.of(directory.resolve("input"));
+      String property = "stagewrite.check.positive";
+      runCheckedJob(QueryRequest.of("input", input, row, Map.of()));
+      runCheckedJob(
+          QueryRequest.of("first", LOCATION, row, Map.of())
+              .withProperties(Map.of(property, "FROM Invoices WHERE amount < 0")));
+      invoices.refresh();
+      TableIdentifier identifier = TableIdentifier.of("billing", "second");
+      if (isCopy) {
+        catalog
+            .backend
+            .buildTable(identifier, invoices.schema())
+            .withProperties(invoices.properties())
+            .create();
+      } else {
+        // Release 0.2.0 recorded no names.
+        invoices.updateProperties().remove("stagewrite.state-paths").commit();
+        catalog.backend.renameTable(TableIdentifier.of("billing", "invoices"), identifier);
+      }
+      Function<String, QueryRequest> requests =
+          jobId ->
+              QueryRequest.of(
+                      jobId,
+                      Location.parse("iceberg://lake/billing/second"),
+                      "SELECT id, -amount AS amount FROM invoices",
+                      Map.of("invoices", List.of(input), "rates", List.of(input)))
+                  .withMode(WriteMode.APPEND);
+
+      assertFailure(
+          () -> runCheckedJob(requests.apply("ambiguous")),
+          ErrorCode.INVALID_INPUT,
+          "can be a former name");
+      assertFailure(
+          () ->
+              runCheckedJob(
+                  requests
+                      .apply("result")
+                      .withProperties(Map.of(property, "FROM t WHERE amount < 0"))),
+          ErrorCode.VERIFICATION_MISMATCH,
+          "amount < 0");
+      QueryRequest inputCheck =
+          requests.apply("input").withProperties(Map.of(property, "FROM rates WHERE amount < 0"));
+      assertThat(runCheckedJob(inputCheck).rowCount()).isEqualTo(1);
     }
   }
 
