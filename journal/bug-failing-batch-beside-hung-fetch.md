@@ -10,7 +10,7 @@
 
 **Test.** `SchedulerTest.failingBatchStopsItsJobBesideHungFetch` failed without the fix.
 
-**Cost.** If all other workers fail a batch whose fetch or join filter merely takes over 60 s, the job stops, and can be resumed.
+**Cost.** If all other workers fail a batch whose fetch or join filter merely takes over 60 s, the job stops, and can be resumed. [A later fix](bug-slow-fetch-beside-two-failing-workers.md) raised that to 15 minutes.
 
 **Open.** An attempt that hangs while it computes still keeps the job running. A long batch beside workers whose disks are too full for it causes the same events, and that job must
 finish. `knownIssueFailingBatchRunsOnBesideHungComputation` shows it. The same holds if the failing workers have staged no batch of the job.

@@ -5,4 +5,4 @@
 - **Cause:** After 60 s the fetch counted as hung, although only one worker had failed the batch.
 - **Fix:** The timeout is 15 minutes until a second worker has failed the batch.
 - **Test:** `SchedulerTest.singleFailingWorkerStopsJobOnlyAfterLongFetchTimeout` stopped after 86 s without the fix.
-- **Limits:** The coordinator does not see the progress of a fetch, so two failing workers still stop the job after 60 s. It can be resumed.
+- **Limits:** Two failing workers still stopped the job after 60 s, until [a later fix](bug-slow-fetch-beside-two-failing-workers.md).

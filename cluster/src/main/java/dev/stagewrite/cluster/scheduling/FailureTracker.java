@@ -42,10 +42,6 @@ final class FailureTracker {
         || workers.stream().noneMatch(other -> isHealthy(other) && !names.contains(other.name));
   }
 
-  int countFailedWorkers(int batchIndex) {
-    return failedWorkerNames.getOrDefault(batchIndex, Set.of()).size();
-  }
-
   void addWorkerFailure(WorkerSession worker, long nowNanos) {
     Backoff previous = backoffs.get(worker);
     int exponent =

@@ -20,11 +20,11 @@ import org.slf4j.LoggerFactory;
 final class ReportHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportHandler.class);
 
-  /** A worker that has not fetched a batch in this time is not expected to finish it. */
-  private static final long FETCH_STALL_NANOS = Duration.ofSeconds(60).toNanos();
-
-  /** Applies while only one worker has failed the batch, since that worker may be the cause. */
-  private static final long LONG_FETCH_STALL_NANOS = Duration.ofMinutes(15).toNanos();
+  /**
+   * A worker that has not fetched a batch in this time is not expected to finish it. A slow fetch
+   * sends the same events as a hung one, so a short timeout would stop healthy jobs.
+   */
+  private static final long FETCH_STALL_NANOS = Duration.ofMinutes(15).toNanos();
 
   private final Dispatcher dispatcher;
   private final LossMonitor lossMonitor;
@@ -160,13 +160,8 @@ final class ReportHandler {
     List<WorkerSession> candidates = new ArrayList<>(dispatcher.workers);
     // A worker that has staged no batch may be broken, while another's fetch is merely slow.
     if (job.failures.hasSucceeded(delivery.worker)) {
-      long timeoutNanos =
-          job.failures.countFailedWorkers(batchIndex) > 1
-              ? FETCH_STALL_NANOS
-              : LONG_FETCH_STALL_NANOS;
       job.getAttempts(batchIndex).stream()
-          .filter(
-              other -> !other.equals(delivery) && hasStalledFetch(other, timeoutNanos, nowNanos))
+          .filter(other -> !other.equals(delivery) && hasStalledFetch(other, nowNanos))
           .forEach(other -> candidates.remove(other.worker));
     }
     // A duplicate on a worker that is known to fail is no evidence while another may succeed.
@@ -176,10 +171,10 @@ final class ReportHandler {
         && job.failures.addFailedAttempt(batchIndex, delivery.worker, candidates);
   }
 
-  private static boolean hasStalledFetch(Delivery attempt, long timeoutNanos, long nowNanos) {
+  private static boolean hasStalledFetch(Delivery attempt, long nowNanos) {
     return attempt.worker.isComputing(attempt)
         && !attempt.hasReportedSlot
-        && nowNanos - attempt.startedAtNanos > timeoutNanos;
+        && nowNanos - attempt.startedAtNanos > FETCH_STALL_NANOS;
   }
 
   private void acceptFragment(

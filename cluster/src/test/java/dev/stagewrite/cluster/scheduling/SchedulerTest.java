@@ -225,7 +225,7 @@ class SchedulerTest extends SchedulerFixture {
         .extracting(Failure::message)
         .asString()
         .contains("4 failures of batch 0");
-    assertThat(clock.get()).isBetween(60_000_000_000L, 100_000_000_000L);
+    assertThat(clock.get()).isBetween(900_000_000_000L, 940_000_000_000L);
   }
 
   @Test
