@@ -6,9 +6,9 @@
 
 **Cause.** `OrderKeyExporter` takes each use of the table's name for its whole row, which would show the added sort keys.
 
-**Fix.** It ignores the names in an uncorrelated subquery, which cannot read that row.
+**Fix.** It ignores the names in an uncorrelated subquery, which cannot read that row, and those that a subquery's own `FROM` clause defines. The binder decides both.
 
-**Test.** A case of `AggregateOrderTest.optimizersKeepTheSelectedRows`.
+**Test.** Two cases of `AggregateOrderTest.optimizersKeepTheSelectedRows`.
 
-**Still open.** Such a column in a correlated subquery (`known-issues/cte_named_like_column_is_refused.py`), and such an alias in `ORDER BY`.
+**Still open.** Such a column of a `FROM` clause that is itself correlated (`known-issues/cte_named_like_column_is_refused.py`), and such an alias in `ORDER BY`.
 No fix was tried. The workaround is another name for the CTE.

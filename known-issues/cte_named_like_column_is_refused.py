@@ -1,4 +1,4 @@
-"""A sorted CTE is refused if a correlated subquery of its filter reads a column of the CTE's name.
+"""A sorted CTE is refused if a correlated FROM clause in its filter has a column of the CTE's name.
 
 Control: the CTE has another name.
 """
@@ -13,7 +13,7 @@ name = "totals" if IS_CONTROL else "revenue"
 template = f"""WITH {name} AS (
     SELECT region, sum(revenue) AS total FROM t GROUP BY region ORDER BY total DESC)
     SELECT region FROM {name} WHERE total > (
-        SELECT {{}}(revenue) FROM t WHERE t.revenue <= total) LIMIT 1"""
+        SELECT {{}}(revenue) FROM (FROM t WHERE t.revenue <= total)) LIMIT 1"""
 query = run_command("query", "--table", table, "--sql", template.format("avg"))
 checked_job = run_command(
     *("run", "--table", directory / "checked", "--sql", rows),

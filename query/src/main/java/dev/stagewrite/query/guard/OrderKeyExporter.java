@@ -183,8 +183,8 @@ final class OrderKeyExporter {
   }
 
   /**
-   * Returns the references to the whole row of the table {@code name}. An uncorrelated subquery has
-   * none.
+   * Returns the references to the whole row of the table {@code name}. A subquery has none if it is
+   * uncorrelated, or if its own FROM clause defines that name.
    */
   private List<ObjectNode> listRowReferences(ObjectNode select, String name) {
     List<ObjectNode> references =
@@ -195,7 +195,10 @@ final class OrderKeyExporter {
                     scopes.listAncestors(node).stream()
                         .filter(TreeEditor::isQuery)
                         .takeWhile(query -> !query.equals(select))
-                        .allMatch(scopes::isCorrelated))
+                        .allMatch(
+                            query ->
+                                scopes.isCorrelated(query)
+                                    && !scopes.resolvesReference(query, node)))
             .toList();
     String column = Sql.quoteIdentifier(name) + "." + Sql.quoteIdentifier(name);
     return references.isEmpty()

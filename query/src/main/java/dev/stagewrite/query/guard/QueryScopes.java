@@ -87,14 +87,30 @@ final class QueryScopes {
 
   /** Returns whether {@code query}, a part of a valid statement, reads an outer column. */
   boolean isCorrelated(JsonNode query) {
+    return !canBindWithCtes(query, listVisibleCtes(query));
+  }
+
+  /** Returns whether an uncorrelated FROM clause of {@code select} resolves {@code reference}. */
+  boolean resolvesReference(JsonNode select, JsonNode reference) {
+    JsonNode table = select.path("from_table");
+    List<JsonNode> ancestors = listAncestors(reference);
+    return !table.isMissingNode()
+        && !ancestors.contains(table)
+        && !ancestors.contains(select.path("cte_map"))
+        && canBindWithCtes(
+            trees.createQuery("SELECT $1", reference).set("from_table", table),
+            listVisibleCtes(table));
+  }
+
+  private boolean canBindWithCtes(JsonNode query, List<JsonNode> entries) {
     JsonNode standalone = query;
-    for (JsonNode entry : listVisibleCtes(query)) {
+    for (JsonNode entry : entries) {
       ObjectNode select = trees.createQuery("FROM (SELECT 1)");
       select.withObject("/from_table/subquery").set("node", standalone);
       select.withArray("/cte_map/map").add(entry);
       standalone = select;
     }
-    return !canBind(standalone);
+    return canBind(standalone);
   }
 
   /**

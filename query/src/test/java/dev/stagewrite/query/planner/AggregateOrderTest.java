@@ -172,6 +172,7 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           WITH s AS (SELECT *, -id AS id FROM t ORDER BY id) SELECT id FROM s WHERE id >= (SELECT min(id) FROM t) LIMIT 1 => 8999
           SELECT count(*) AS n FROM (SELECT DISTINCT ON (COLUMNS(*)) * FROM (SELECT id % 10 AS k FROM t ORDER BY id) WHERE k >= (SELECT 0)) => 10
           WITH id AS (SELECT id AS n FROM t ORDER BY n DESC) FROM id WHERE n < (SELECT avg(id) FROM t) LIMIT 1 => 4499
+          WITH id AS (SELECT id AS n FROM t WHERE t.id < 50 ORDER BY n DESC) FROM id WHERE 10 > (SELECT avg(id) FROM t WHERE t.id <= n) LIMIT 1 => 19
           SELECT sum(x)::INT AS n FROM (SELECT unnest([1, 10, 100]) AS x FROM (FROM t ORDER BY id % 2) WHERE id > (SELECT 3) LIMIT 3) => 111
           SELECT DISTINCT [first(id), last(id)] = list_select(list(id), [1, count(*)]) AS is_aligned FROM (FROM t ORDER BY id % 2) WHERE id >= (SELECT 0) GROUP BY id % 2 => true
           """)
