@@ -224,7 +224,7 @@ public final class AggregateOrderGuard {
    * Returns whether the order of its input decides the rows of a SELECT DISTINCT ON. A join or an
    * aggregate has no order, and a select list of only the keys has no choice.
    */
-  private static boolean selectsFirstRows(JsonNode select) {
+  static boolean selectsFirstRows(JsonNode select) {
     JsonNode keys = select.at("/modifiers/0/distinct_on_targets");
     return !keys.isEmpty()
         && select.path("modifiers").valueStream().noneMatch(modifier -> modifier.has("orders"))

@@ -6,6 +6,7 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.SyntaxTrees;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -28,6 +29,7 @@ public final class InputOrderGuard {
   public static String rewriteSql(
       Engine engine, String originalSql, Map<String, List<Column>> inputs, boolean inlinesCtes) {
     String sql = CorrelatedOrderGuard.rewriteFilteredSorts(engine, originalSql, inputs);
+    sql = resolveUnionSortKeys(engine, sql, inputs);
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
     QueryScopes scopes = new QueryScopes(engine, trees, inputs, query);
@@ -53,6 +55,41 @@ public final class InputOrderGuard {
       sortInput(trees, definition);
     }
     return trees.formatQuery(query) + "\n";
+  }
+
+  /**
+   * Replaces the sort keys of a set operation by the positions that the binder gives them, if
+   * {@link AggregateOrderGuard} will wrap one of its branches, which hides the branch's
+   * expressions.
+   */
+  private static String resolveUnionSortKeys(
+      Engine engine, String sql, Map<String, List<Column>> inputs) {
+    TreeEditor trees = new TreeEditor(engine);
+    ObjectNode query = trees.parseQuery(sql);
+    QueryScopes scopes = new QueryScopes(engine, trees, inputs, query);
+    IdentityHashMap<ObjectNode, Integer> positions = new IdentityHashMap<>();
+    for (ObjectNode union : TreeEditor.listNodes(query)) {
+      if (TreeEditor.hasType(union, "SET_OPERATION_NODE") && hasDistinctOnBranch(union)) {
+        for (JsonNode order : TreeEditor.findModifier(union, "ORDER_MODIFIER").path("orders")) {
+          ObjectNode key =
+              order.withObject(
+                  TreeEditor.hasType(order.path("expression"), "COLLATE")
+                      ? "/expression/child"
+                      : "/expression");
+          if (key.findValue("column_names") != null) {
+            scopes.findKeyPosition(union, key).ifPresent(position -> positions.put(key, position));
+          }
+        }
+      }
+    }
+    trees.keepColumnNames(query, positions.keySet());
+    positions.forEach((key, position) -> trees.replaceExpression(key, position.toString()));
+    return positions.isEmpty() ? sql : trees.formatQuery(query) + "\n";
+  }
+
+  private static boolean hasDistinctOnBranch(JsonNode query) {
+    return AggregateOrderGuard.selectsFirstRows(query)
+        || query.path("children").valueStream().anyMatch(InputOrderGuard::hasDistinctOnBranch);
   }
 
   /** One CTE with several references, also a generated one, can turn off all inlining. */

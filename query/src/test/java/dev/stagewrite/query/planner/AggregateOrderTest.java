@@ -1,7 +1,6 @@
 package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
@@ -246,9 +245,8 @@ class AggregateOrderTest extends GuardedQueryTestBase {
         .containsExactly("3");
   }
 
-  /** The local query cannot bind this sort key, and must not sort by another column instead. */
   @Test
-  void unionByNameSortsByItsKeyOrIsRefused() {
+  void unionByNameSortsByItsKey() {
     fixture.addInput("t", "FROM (VALUES (1, 30), (2, 20), (3, 10)) v(id, price)", 1);
     String sql =
         """
@@ -256,10 +254,8 @@ class AggregateOrderTest extends GuardedQueryTestBase {
         ORDER BY %s LIMIT 1
         """;
     assertRows(sql.formatted("id"), "30|1");
-    assertJobRows("UTC", sql.formatted("t.id"), "30|1");
-    Table table = publishRows(fixture.createRequest("FROM t"));
-    assertThatThrownBy(() -> queryRows(table, sql.formatted("t.id")))
-        .hasMessageContaining("Could not ORDER BY column");
+    assertRows(sql.formatted("t.id"), "30|1");
+    assertRows(sql.formatted("t.price, t.id DESC"), "10|3");
   }
 
   /** A volatile subquery runs for each outer row. */
