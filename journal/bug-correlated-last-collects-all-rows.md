@@ -1,11 +1,14 @@
-# A correlated last() of a sorted CTE is slow
+# A correlated last() of a sorted CTE was slow
 
-**Open.** **Found by** an independent tester (a model) of the query fixes.
+**Found by** an independent tester (a model) of the query fixes.
 
-**Symptom.** `query` takes over 25 s for 10,000 rows. With 0.2.0, the whole script takes 3 s.
+**Symptom.** `query` took over 25 s for 10,000 rows. With 0.2.0, the tester's whole script took 3 s.
 
-**Likely cause.** [An earlier fix](bug-last-returns-first-tie.md) collects and sorts all rows of the subquery, and takes the last element.
+**Cause.** [An earlier fix](bug-last-returns-first-tie.md) collects and sorts all rows of the subquery, and takes the last element.
 
-No fix was tried, since `last` returns a wrong row without that list. The workaround is an `ORDER BY` in the call.
+**Fix.** That list is needed only if rows tie. Where `AggregateOrderGuard` adds a unique sort key, it turns the list back into `last`.
+The whole script took 7 s in one run on a busy machine.
 
-**Test.** `known-issues/correlated_last_collects_all_rows.py`.
+**Left.** A divided job, and [the only call directly over a sorted subquery](bug-correlated-aggregate-runs-for-each-row.md), have no such key and keep the list.
+
+**Test.** `AggregateOrderTest.correlatedLastRunsWithinTheMemoryLimit`.

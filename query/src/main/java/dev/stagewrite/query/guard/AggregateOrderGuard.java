@@ -98,12 +98,12 @@ public final class AggregateOrderGuard {
             .filter(AggregateOrderGuard::isExportedRowNumber)
             .map(ObjectNode.class::cast)
             .toList();
-    List<ObjectNode> sortedCalls =
-        listNodes(query).stream()
-            .filter(TreeEditor::isQuery)
-            .flatMap(select -> listTieSensitiveCalls(select).stream())
-            .filter(call -> !calls.contains(call))
-            .toList();
+    Set<JsonNode> sortedCalls = Collections.newSetFromMap(new IdentityHashMap<>());
+    listNodes(query).stream()
+        .filter(TreeEditor::isQuery)
+        .flatMap(select -> listTieSensitiveCalls(select).stream())
+        .filter(call -> !calls.contains(call))
+        .forEach(sortedCalls::add);
     if (calls.isEmpty()
         && sortedCalls.isEmpty()
         && rowNumbers.isEmpty()
@@ -126,6 +126,7 @@ public final class AggregateOrderGuard {
         call -> call.withArray("/order_bys/orders").add(createRowOrder(trees).at("/orders/0")));
     rowNumbers.forEach(call -> trees.replaceExpression(call, ROW_NUMBER));
     distinctSelects.forEach(select -> addArenaColumn(trees, select));
+    listNodes(query).forEach(node -> restoreLastCall(trees, node, sortedCalls));
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
     return trees.formatQuery(query) + "\n";
   }
@@ -149,6 +150,23 @@ public final class AggregateOrderGuard {
         && input.findValue("setop_type") == null
         && (!TreeEditor.findModifier(input, "ORDER_MODIFIER").isMissingNode()
             || readsSortedSubquery(input));
+  }
+
+  /**
+   * Turns the last element of one of {@code sortedCalls} into last(), which keeps only one row. The
+   * list is needed only if rows tie.
+   */
+  private static void restoreLastCall(
+      TreeEditor trees, ObjectNode node, Set<JsonNode> sortedCalls) {
+    if (TreeEditor.isCall(node, "list_extract")
+        && node.at("/arguments/0/expression") instanceof ObjectNode call
+        && TreeEditor.isCall(call, "list")
+        && sortedCalls.contains(call)
+        && TreeEditor.isSameExpression(
+            node.at("/arguments/1/expression"), trees.createExpression("-1"))) {
+      TreeEditor.replaceNode(node, call.deepCopy());
+      TreeEditor.renameFunction(node, "last");
+    }
   }
 
   /** In a correlated subquery, this window gets partitions, and numbers their rows in any order. */

@@ -195,6 +195,22 @@ class AggregateOrderTest extends GuardedQueryTestBase {
     }
   }
 
+  @Test
+  void correlatedLastRunsWithinTheMemoryLimit(@TempDir Path scratchRoot) {
+    try (Engine engine =
+        new Engine(EngineSettings.of(scratchRoot, 1).withMemoryLimitBytes(MEMORY_LIMIT_BYTES))) {
+      String sql =
+          """
+          WITH z AS (SELECT range AS id, repeat('x', 100) || id AS note FROM range(2000) ORDER BY id)
+          SELECT count(*) FROM range(2000) o(n)
+          WHERE (SELECT last(note) FROM z WHERE id < n) = repeat('x', 100) || (n - 1)
+          """;
+      String guardedSql =
+          AggregateOrderGuard.rewriteSql(engine, EngineGuards.rewriteSql(engine, sql));
+      assertThat(engine.query(guardedSql, row -> row.getInt(1))).containsExactly(1999);
+    }
+  }
+
   /** The states of an aggregate with ORDER BY cannot spill. */
   @ParameterizedTest
   @ValueSource(
