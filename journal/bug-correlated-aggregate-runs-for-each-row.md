@@ -7,8 +7,9 @@
 **Cause.** `AggregateOrderGuard` breaks ties by `nextval()`. DuckDB apparently does not deduplicate the outer keys of a volatile subquery.
 
 **Fix.** The only such call directly over a sorted subquery gets no sequence: SQL leaves its ties open, and no other call must agree with it.
+Other calls directly over `ORDER BY ... LIMIT` share a `row_number()`, which is not volatile.
 
-**Test.** `AggregateOrderTest.singleCallOverSortedSubqueryUsesNoSequence`.
+**Tests.** `AggregateOrderTest.singleCallOverSortedSubqueryUsesNoSequence` and `callsOverSortWithLimitAlignWithoutSequence`.
 
-**Still open.** The sequence stays for several calls, a filter above the sort, a CTE, a union and an `unnest` of several rows, since it can decide the result there:
-`known-issues/correlated_aggregate_runs_for_each_row.py`. No fix was tried. The workaround is an `ORDER BY` in each call.
+**Still open.** The sequence stays for several calls or a filter above a sort without `LIMIT`, for `COLUMNS`, a CTE, a union and an `unnest` of several rows:
+`known-issues/correlated_aggregate_runs_for_each_row.py`. There a window would store all rows, and reorder those that tie. The workaround is an `ORDER BY` in each call.

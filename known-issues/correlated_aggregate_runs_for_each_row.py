@@ -1,4 +1,4 @@
-"""Two correlated list() calls of sorted rows run for each outer row, instead of for each key.
+"""Two correlated list() calls of a sorted CTE run for each outer row, instead of for each key.
 
 The guard adds nextval() as a sort key, which makes the subquery volatile.
 Control: each list() has its own ORDER BY.
@@ -13,8 +13,8 @@ run_checked("run", "--table", table, "--sql", rows)
 order = "ORDER BY id DESC" if IS_CONTROL else ""
 sql = f"""SELECT count(*) FILTER (latest_ids[1] = shop + 999900) AS row_count FROM (
     SELECT shop, (
-        SELECT list(id {order}) || list(-id {order})
-        FROM (SELECT id FROM t i WHERE i.shop = o.shop ORDER BY id DESC LIMIT 3)
+        WITH latest AS (SELECT id FROM t i WHERE i.shop = o.shop ORDER BY id DESC LIMIT 3)
+        SELECT list(id {order}) || list(-id {order}) FROM latest
     ) AS latest_ids FROM t o)"""
 java_options = f"-Xmx1g -XX:ActiveProcessorCount=2 -Djava.io.tmpdir={directory}"
 outcome = Command(

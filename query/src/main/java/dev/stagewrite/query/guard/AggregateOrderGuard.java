@@ -121,14 +121,48 @@ public final class AggregateOrderGuard {
               ? trees.createExpression("$1 AND " + ARENA_CONDITION, select.get("having"))
               : trees.createExpression(ARENA_CONDITION));
     }
-    // The exported keys can tie, and all calls must then see one order.
-    sortedCalls.forEach(
-        call -> call.withArray("/order_bys/orders").add(createRowOrder(trees).at("/orders/0")));
+    listNodes(query).stream()
+        .filter(TreeEditor::isQuery)
+        .forEach(select -> breakTies(trees, select, sortedCalls));
     rowNumbers.forEach(call -> trees.replaceExpression(call, ROW_NUMBER));
     distinctSelects.forEach(select -> addArenaColumn(trees, select));
     listNodes(query).forEach(node -> restoreLastCall(trees, node, sortedCalls));
     engine.execute("CREATE TEMPORARY SEQUENCE IF NOT EXISTS " + SEQUENCE_NAME);
     return trees.formatQuery(query) + "\n";
+  }
+
+  /**
+   * The exported keys can tie, and the {@code sortedCalls} of one select must then see one order.
+   */
+  private static void breakTies(TreeEditor trees, ObjectNode select, Set<JsonNode> sortedCalls) {
+    List<ObjectNode> calls =
+        TreeEditor.listOwnNodes(select).stream().filter(sortedCalls::contains).toList();
+    if (calls.isEmpty()) {
+      return;
+    }
+    ObjectNode key = createRowOrder(trees).withObject("/orders/0");
+    if (readsLimitedSort(select) && OrderKeyExporter.listStars(select).isEmpty()) {
+      // Unlike the sequence, a window lets the subquery run once for each distinct outer value.
+      select
+          .withArray("/from_table/subquery/node/select_list")
+          .add(trees.createExpression("row_number() OVER () AS stagewrite_row_index"));
+      key.set("expression", trees.createExpression("stagewrite_row_index"));
+    }
+    calls.forEach(call -> call.withArray("/order_bys/orders").add(key.deepCopy()));
+  }
+
+  /**
+   * Returns whether the input of {@code select} only exports the keys of the user's ORDER BY with
+   * LIMIT, whose ties have no order.
+   */
+  private static boolean readsLimitedSort(JsonNode select) {
+    JsonNode input = select.at("/from_table/subquery/node");
+    JsonNode sorted = input.at("/from_table/subquery/node");
+    JsonNode key = TreeEditor.findModifier(sorted, "ORDER_MODIFIER").at("/orders/0/expression");
+    return input.path("modifiers").isEmpty()
+        && !key.isMissingNode()
+        && !TreeEditor.getColumnName(key).startsWith(CorrelatedOrderGuard.KEY_PREFIX)
+        && TreeEditor.findModifier(sorted, "LIMIT_MODIFIER").hasNonNull("limit");
   }
 
   /**

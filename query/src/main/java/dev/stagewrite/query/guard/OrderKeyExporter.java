@@ -154,7 +154,7 @@ final class OrderKeyExporter {
   }
 
   /** The stars of count(*) and ORDER BY ALL do not stand for the columns of the FROM clause. */
-  private static List<ObjectNode> listStars(JsonNode select) {
+  static List<ObjectNode> listStars(JsonNode select) {
     List<ObjectNode> nodes = new ArrayList<>(listOwnNodes(select.path("select_list")));
     Stream.of("/where_clause", "/having", "/qualify", "/modifiers/0/distinct_on_targets")
         .forEach(clause -> nodes.addAll(listOwnNodes(select.at(clause))));

@@ -289,6 +289,24 @@ class AggregateOrderTest extends GuardedQueryTestBase {
   }
 
   @Test
+  void callsOverSortWithLimitAlignWithoutSequence(@TempDir Path scratchRoot) {
+    String sql =
+        """
+        SELECT DISTINCT (
+          SELECT [first(id), last(id)] = list_select(list(id), [1, 3])
+          FROM (FROM t WHERE k = o.k ORDER BY k LIMIT 3)) AS is_aligned FROM t o
+        """;
+    String rows = "SELECT range AS id, id % 100 AS k FROM range(1000)";
+    try (Engine engine = new Engine(EngineSettings.of(scratchRoot, 1))) {
+      engine.execute("CREATE TABLE t AS " + rows);
+      assertThat(AggregateOrderGuard.rewriteSql(engine, EngineGuards.rewriteSql(engine, sql)))
+          .doesNotContain("nextval");
+    }
+    fixture.addInput("t", rows, 1);
+    assertRows(sql, "true");
+  }
+
+  @Test
   void keepsTheSignOfZero() {
     fixture.addInput("t", "SELECT 1 AS k, round(-0.2::DOUBLE) AS x", 1);
     assertRows(
