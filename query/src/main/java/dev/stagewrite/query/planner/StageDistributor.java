@@ -69,6 +69,7 @@ final class StageDistributor {
     this.windows =
         new WindowPlanner(
             factory,
+            statement,
             exchanges,
             new DeduplicationPlanner(context, exchanges, settings),
             this::planOperator);

@@ -110,6 +110,15 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
         "true");
   }
 
+  @ParameterizedTest
+  @CsvSource({"LIMIT 1, 20", "LIMIT 1 OFFSET 1, 10", "QUALIFY row_number() OVER () = 3, 30"})
+  void equalityCorrelationNumbersRowsInInputOrder(String clause, String expected) {
+    assertJobRows(
+        "UTC",
+        "SELECT DISTINCT (SELECT price FROM t WHERE k = o.k " + clause + ") AS price FROM t o",
+        expected);
+  }
+
   @Test
   void localQueryUnnestsRowsInInputOrder() {
     String sql =
