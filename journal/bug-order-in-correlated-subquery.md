@@ -21,4 +21,8 @@ A CTE is split, not copied, so it still runs once. The binder answers what the t
 
 **Cost.** In single runs on a busy machine, with 300,000 lists: a local `DISTINCT ON` over `unnest` took 28 s, against 4 s in 0.2.0. Its job took 4.5 s against 2.9 s.
 
-**Still open.** The rows of an unsorted input have no sort key, so a job takes them by value: `known-issues/correlated_subquery_ignores_input_order.py`.
+**Unsorted inputs.** Their rows have no sort key, so the localizer took them by value. Each batch reads such an input whole, so `SubqueryInputOrders` numbers its rows below
+the join, and ties are broken by that number. `CorrelatedOrderTest.subqueryInsideBatchesFollowsInputOrder` tests it.
+
+**Still open.** An unsorted input can lose its order in a job if the subquery has an inner subquery (`known-issues/correlated_subquery_ignores_input_order.py`), or if the input is not broadcast
+and has a union or a correlation other than equality. Locally, only a `LIMIT` directly over an input has a sort key.

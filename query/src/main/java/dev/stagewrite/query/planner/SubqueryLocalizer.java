@@ -35,6 +35,7 @@ final class SubqueryLocalizer {
   private final StageDistributor distributor;
   private final ExpressionFactory factory;
   private final SharedQuery outerQuery;
+  private final SubqueryInputOrders inputOrders;
 
   /** The shared queries that depend on the outer rows, by name, in order of their dependencies. */
   private final Map<String, Operator> definitions = new LinkedHashMap<>();
@@ -47,6 +48,7 @@ final class SubqueryLocalizer {
     this.distributor = distributor;
     this.factory = factory;
     this.outerQuery = outerQuery;
+    this.inputOrders = new SubqueryInputOrders(factory, this::readsOuterRows);
   }
 
   /** Returns the subplan of {@code join}, if it is such a join and its other inputs are small. */
@@ -106,17 +108,22 @@ final class SubqueryLocalizer {
         : operator.mapInputs(SubqueryLocalizer::replaceReference);
   }
 
+  private boolean readsOuterRows(Operator operator) {
+    return SharedReference.listAllOperators(operator).stream()
+        .anyMatch(
+            other ->
+                other instanceof SharedReference reference
+                    && reference.query().name().equals(outerQuery.name()));
+  }
+
   private Operator localizeOperator(Operator operator, Join join) {
-    boolean readsOuterRows =
-        SharedReference.listAllOperators(operator).stream()
-            .anyMatch(
-                other ->
-                    other instanceof SharedReference reference
-                        && reference.query().name().equals(outerQuery.name()));
     if (!isLocal) {
       return operator;
     }
-    if (!readsOuterRows) {
+    if (inputOrders.isAddedWindow(operator)) {
+      return operator.mapInputs(input -> localizeOperator(input, join));
+    }
+    if (!readsOuterRows(operator)) {
       Optional<Subplan> broadcast = distributor.findBroadcast(operator, inputs.get(0));
       broadcast.ifPresentOrElse(inputs::add, () -> isLocal = false);
       return broadcast.map(Subplan::root).orElse(operator);
@@ -129,7 +136,8 @@ final class SubqueryLocalizer {
       }
       return replaceReference(reference);
     }
-    return breakTies(operator).mapInputs(input -> localizeOperator(input, join));
+    return breakTies(inputOrders.addInputOrder(operator))
+        .mapInputs(input -> localizeOperator(input, join));
   }
 
   /** Makes an operator choose among equal rows by their values, and so alike in every batch. */

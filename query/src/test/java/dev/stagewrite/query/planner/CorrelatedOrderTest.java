@@ -96,6 +96,23 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          (SELECT price FROM t WHERE k = o.k AND id <= o.id LIMIT 1) => 20
+          (SELECT list(price) || [first(price), last(-price)] FROM t WHERE k = o.k AND id <= o.id + 2000) => [20, 10, 30, 20, -30]
+          (SELECT DISTINCT ON (k) price FROM t WHERE k = o.k AND id <= o.id) => 20
+          ARRAY(SELECT price FROM t WHERE k = o.k AND id <= o.id + 2000 LIMIT 2) => [20, 10]
+          ARRAY(SELECT unnest([price, 0]) FROM t WHERE k = o.k AND id <= o.id + 2000) => [20, 0, 10, 0, 30, 0]
+          (SELECT price FROM t WHERE k = o.k UNION ALL SELECT -1 LIMIT 1) => 20
+          ARRAY(SELECT price FROM (FROM t UNION ALL FROM t) WHERE k = o.k AND id <= o.id + 2000) => [20, 10, 30, 20, 10, 30]
+          """)
+  void subqueryInsideBatchesFollowsInputOrder(String subquery, String expected) {
+    assertJobRows("UTC", "SELECT DISTINCT " + subquery + "::VARCHAR AS v FROM t o", expected);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "first(id) = -first(-id) AND last(id) = -last(-id)",
