@@ -7,6 +7,8 @@ import static dev.stagewrite.query.guard.TreeEditor.listNodes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.relation.AggregateCall;
@@ -46,6 +48,7 @@ final class CorrelatedOrderGuard {
   private final String sql;
   private ObjectNode root;
   private int nameCount;
+  private boolean numbersInputs;
 
   private CorrelatedOrderGuard(Engine engine, String sql, Map<String, List<Column>> inputs) {
     this.engine = engine;
@@ -58,9 +61,7 @@ final class CorrelatedOrderGuard {
   /** Returns an equivalent of {@code sql}, or {@code sql} itself if it needs no guard. */
   static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
     return new CorrelatedOrderGuard(engine, sql, inputs)
-        .rewriteSubqueries(
-            (scopes, query) ->
-                mayBeCorrelated(scopes.listAncestors(query)) && scopes.isCorrelated(query));
+        .rewriteSubqueries(CorrelatedOrderGuard::isCorrelated);
   }
 
   /**
@@ -70,6 +71,37 @@ final class CorrelatedOrderGuard {
   static String rewriteFilteredSorts(Engine engine, String sql, Map<String, List<Column>> inputs) {
     return new CorrelatedOrderGuard(engine, sql, inputs)
         .rewriteSubqueries(CorrelatedOrderGuard::filtersSortedRows);
+  }
+
+  /**
+   * As {@link #rewriteSql}, for each correlated LIMIT directly over an input of an undivided query.
+   * Its sort key is the input's row number, which the planner adds itself. Returns {@code sql} if a
+   * subquery cannot have that column.
+   */
+  static String rewriteInputLimits(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    CorrelatedOrderGuard guard = new CorrelatedOrderGuard(engine, sql, inputs);
+    guard.numbersInputs = true;
+    try {
+      return guard.rewriteSubqueries(
+          (scopes, query) -> limitsInput(scopes, query) && isCorrelated(scopes, query));
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return sql;
+    }
+  }
+
+  private static boolean limitsInput(QueryScopes scopes, JsonNode select) {
+    JsonNode table = select.path("from_table");
+    return hasType(table, "BASE_TABLE")
+        && scopes.findCte(table).isEmpty()
+        && !hasDistinctOn(select)
+        && listOrderedCalls(select).isEmpty();
+  }
+
+  private static boolean isCorrelated(QueryScopes scopes, JsonNode query) {
+    return mayBeCorrelated(scopes.listAncestors(query)) && scopes.isCorrelated(query);
   }
 
   private static boolean filtersSortedRows(QueryScopes scopes, JsonNode select) {
@@ -149,7 +181,8 @@ final class CorrelatedOrderGuard {
     if (!selectsFirstRows(query) || (hasDistinctOn && scopes.isAggregate(query))) {
       return false;
     }
-    OrderKeyExporter exporter = new OrderKeyExporter(trees, scopes, this::createName);
+    OrderKeyExporter exporter =
+        new OrderKeyExporter(trees, scopes, this::createName, numbersInputs);
     List<JsonNode> keys =
         hasDistinctOn ? exporter.exposeInputKeys(query) : exporter.exportQueryKeys(query);
     if (keys.isEmpty()) {
@@ -220,7 +253,8 @@ final class CorrelatedOrderGuard {
     boolean isAggregate = scopes.isAggregate(select);
     List<ObjectNode> calls =
         allCalls.stream().filter(call -> isWindow(call) != isAggregate).toList();
-    OrderKeyExporter exporter = new OrderKeyExporter(trees, scopes, this::createName);
+    OrderKeyExporter exporter =
+        new OrderKeyExporter(trees, scopes, this::createName, numbersInputs);
     List<JsonNode> keys = calls.isEmpty() ? List.of() : exporter.exposeInputKeys(select);
     if (keys.isEmpty()) {
       return false;

@@ -30,6 +30,7 @@ public final class InputOrderGuard {
       Engine engine, String originalSql, Map<String, List<Column>> inputs, boolean inlinesCtes) {
     String sql = CorrelatedOrderGuard.rewriteFilteredSorts(engine, originalSql, inputs);
     sql = resolveUnionSortKeys(engine, sql, inputs);
+    sql = CorrelatedOrderGuard.rewriteInputLimits(engine, sql, inputs);
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
     QueryScopes scopes = new QueryScopes(engine, trees, inputs, query);

@@ -31,15 +31,18 @@ final class OrderKeyExporter {
   private final TreeEditor trees;
   private final QueryScopes scopes;
   private final Supplier<String> nameGenerator;
+  private final boolean numbersInputs;
   private final List<Runnable> edits = new ArrayList<>();
   private final IdentityHashMap<JsonNode, OrderedCte> orderedCtes = new IdentityHashMap<>();
 
   private record OrderedCte(String name, List<JsonNode> keys) {}
 
-  OrderKeyExporter(TreeEditor trees, QueryScopes scopes, Supplier<String> nameGenerator) {
+  OrderKeyExporter(
+      TreeEditor trees, QueryScopes scopes, Supplier<String> nameGenerator, boolean numbersInputs) {
     this.trees = trees;
     this.scopes = scopes;
     this.nameGenerator = nameGenerator;
+    this.numbersInputs = numbersInputs;
   }
 
   void applyEdits() {
@@ -93,7 +96,10 @@ final class OrderKeyExporter {
           case "EXPRESSION_LIST" -> numberValues(table);
           case "TABLE_FUNCTION" -> numberElements(select, table, name);
           case "BASE_TABLE" ->
-              scopes.findCte(table).map(cte -> exportCteKeys(table, name, cte)).orElse(List.of());
+              scopes
+                  .findCte(table)
+                  .map(cte -> exportCteKeys(table, name, cte))
+                  .orElseGet(() -> numbersInputs ? numberInput(table, name) : List.of());
           default -> List.of();
         };
     if (!keys.isEmpty() && !hasOrdinality(table)) {
@@ -230,6 +236,19 @@ final class OrderKeyExporter {
           .filter(node -> hasType(node, "STAR"))
           .forEach(star -> excludeKeys(star, keys));
     }
+  }
+
+  /** The addition keeps {@link AggregateOrderGuard} from replacing the window by its sequence. */
+  private List<JsonNode> numberInput(ObjectNode table, String name) {
+    String number = nameGenerator.get();
+    ObjectNode numbered =
+        trees
+            .createQuery("FROM (SELECT *, row_number() OVER () + 0 AS " + number + " FROM t)")
+            .withObject("/from_table")
+            .put("alias", name);
+    numbered.withObject("/subquery/node").set("from_table", table.deepCopy());
+    edits.add(() -> table.removeAll().setAll(numbered));
+    return List.of(createKey(number));
   }
 
   private List<JsonNode> numberValues(JsonNode table) {

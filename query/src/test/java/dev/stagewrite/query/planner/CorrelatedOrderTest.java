@@ -150,6 +150,16 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"t.price FROM t", "COLUMNS('ri') FROM t", "i.v FROM t i(id, k, v)"})
+  void localLimitFollowsInputOrder(String selection) {
+    String rows =
+        "SELECT range AS id, id % 1000 AS k, [20, 10, 30][id // 1000 + 1] AS price FROM range(3000)";
+    String sql = "SELECT DISTINCT (SELECT %s WHERE k = o.k AND id <= o.id LIMIT 1) FROM t o";
+    assertThat(queryRows(publishRows(fixture.createRequest(rows)), sql.formatted(selection)))
+        .containsExactly("20");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"FROM t", "SELECT id, max(price) AS price FROM t GROUP BY id"})
   void referencesToASortedCteBreakItsTiesAlike(String rows) {
     assertRows(
