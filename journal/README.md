@@ -540,6 +540,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [correlated-aggregate-runs-for-each-row](bug-correlated-aggregate-runs-for-each-row.md) | A correlated aggregate of sorted rows runs for each outer row |
 | [correlated-last-collects-all-rows](bug-correlated-last-collects-all-rows.md) | A correlated last() of a sorted CTE is slow |
 | [cte-named-like-column-is-refused](bug-cte-named-like-column-is-refused.md) | A sorted CTE with the name of a column is refused |
+| [selective-filter-reorders-rows](bug-selective-filter-reorders-rows.md) | A selective filter changed the order that an aggregate saw |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

@@ -123,6 +123,8 @@ public final class Engine implements AutoCloseable {
     properties.setProperty("temp_directory", directory.resolve("spill").toString());
     // Input files are rewritten in place for each batch, so their content must never be cached.
     properties.setProperty("enable_external_file_cache", "false");
+    // A filter would otherwise emit a result of under 64 rows after later, larger ones.
+    properties.setProperty("enable_caching_operators", "false");
     properties.setProperty("partitioned_write_max_open_files", "1100");
     // The alternative to filtered aggregates cannot be divided, and takes minutes to export.
     properties.setProperty("pivot_filter_threshold", String.valueOf(Integer.MAX_VALUE));

@@ -119,6 +119,23 @@ class InputOrderTest extends QueryTestBase {
         "SELECT id, id + 1 FROM e");
   }
 
+  /** The conditions keep 8 rows of every even vector of 2,048 rows, and all of every odd one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"paid < due", "paid = 0 OR due > 1"})
+  void selectiveFilterKeepsTheOrder(String condition) {
+    fixture.executeSql(
+        "CREATE TABLE invoices AS SELECT id, id % 7 AS k, id % 256 AS paid, if(id // 2048 % 2 = 0, 1, 256) AS due FROM range(20480) t(id)");
+    fixture.addFile("invoices", "0.parquet", "FROM invoices ORDER BY id");
+    String source = " FROM invoices WHERE " + condition;
+    assertRows(
+        "SELECT k, first(id) AS first_id, last(id) AS last_id, list(id) AS ids"
+            + source
+            + " GROUP BY k",
+        "SELECT k, min(id), max(id), list_sort(list(id))" + source + " GROUP BY k");
+    assertRows(
+        "SELECT DISTINCT ON (k) k, id" + source, "SELECT k, min(id)" + source + " GROUP BY k");
+  }
+
   private void assertRows(String sql, String expectedSql) {
     for (QueryRequest request :
         List.of(
