@@ -25,18 +25,25 @@ record CsvStatistics(
 
   /** Returns whether {@code amount} is a rounded statistic of at least two amounts. */
   boolean containsAmount(BigDecimal amount) {
+    return count > 1
+        && containsRoundedAmount(
+            DoubleStream.concat(
+                DoubleStream.of((double) count, minimum, maximum, mean), computeDeviations()),
+            amount);
+  }
+
+  /** Returns the standard deviations of a population and of a sample. */
+  DoubleStream computeDeviations() {
+    return DoubleStream.of(
+        Math.sqrt(squaredDeviationSum / (double) count),
+        Math.sqrt(squaredDeviationSum / (double) (count - 1)));
+  }
+
+  static boolean containsRoundedAmount(DoubleStream statistics, BigDecimal amount) {
     double value = amount.doubleValue();
     double tolerance =
         Math.min(amount.ulp().doubleValue() / 2, Math.abs(value) * MAXIMUM_RELATIVE_TOLERANCE)
             + Math.abs(value) * MINIMUM_RELATIVE_TOLERANCE;
-    return count > 1
-        && DoubleStream.of(
-                (double) count,
-                minimum,
-                maximum,
-                mean,
-                Math.sqrt(squaredDeviationSum / (double) count),
-                Math.sqrt(squaredDeviationSum / (double) (count - 1)))
-            .anyMatch(statistic -> Math.abs(statistic - value) <= tolerance);
+    return statistics.anyMatch(statistic -> Math.abs(statistic - value) <= tolerance);
   }
 }

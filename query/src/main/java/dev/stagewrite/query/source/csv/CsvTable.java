@@ -197,11 +197,13 @@ public final class CsvTable implements AutoCloseable {
     rows.forEach(
         row -> {
           CsvTotalDetector.RowKind kind = CsvTotalDetector.classifyRow(row);
+          List<CsvGroupStatistics.Statistic> namedStatistics =
+              CsvGroupStatistics.Statistic.listNamedStatistics(row);
           detectors.forEach(
               (field, detector) -> {
                 String text = getText(row, field.index());
                 if (text != null) {
-                  detector.addCell(row, field.detector().parseValue(text), kind);
+                  detector.addCell(row, field.detector().parseValue(text), kind, namedStatistics);
                 }
               });
         });

@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,17 @@ final class CsvTotalDetector {
   /** The latest amounts, oldest first. */
   private final Deque<BigDecimal> amounts = new ArrayDeque<>();
 
+  private final CsvGroupStatistics groupStatistics = new CsvGroupStatistics();
+
+  /** The sum without the rows that {@link #groupStatistics} confirms. */
+  private Sum totalOfGroups = Sum.EMPTY;
+
+  /** The sum of the rows in which no part of a cell names a statistic. */
+  private Sum totalWithoutNamedStatistics = Sum.EMPTY;
+
+  /** A last row that equals one of those two sums. */
+  private @Nullable CsvRow groupTotalRow;
+
   /** What the labels of a row suggest. */
   enum RowKind {
     DATA,
@@ -140,13 +152,18 @@ final class CsvTotalDetector {
   }
 
   /** Adds the cell of {@code row} in this column. {@code kind} is {@link #classifyRow}. */
-  void addCell(CsvRow row, CsvFormat.@Nullable Value value, RowKind kind) {
+  void addCell(
+      CsvRow row,
+      CsvFormat.@Nullable Value value,
+      RowKind kind,
+      List<CsvGroupStatistics.Statistic> namedStatistics) {
     if (value == null || !value.isNumber()) {
       return;
     }
     BigDecimal amount = new BigDecimal(value.text());
     if (amount.signum() == 0) {
       statistics = kind == RowKind.DATA ? statistics.addAmount(0) : statistics;
+      groupStatistics.addAmount(amount, namedStatistics);
       return;
     }
     boolean isLabelled = kind == RowKind.TOTAL;
@@ -189,6 +206,7 @@ final class CsvTotalDetector {
     if (!isStatistic && !mayBeAverage) {
       totalWithoutAverages = totalWithoutAverages.addAmount(amount);
     }
+    trackGroupTotal(row, amount, namedStatistics, lacksKey || isLabelled);
     hasGenericKey |= isGenericKey;
     amounts.addLast(amount);
     if (amounts.size() > MAXIMUM_AMOUNT_COUNT) {
@@ -210,6 +228,37 @@ final class CsvTotalDetector {
     }
     total = total.addAmount(amount);
     subtotal = isLabelled ? Sum.EMPTY : subtotal.addAmount(amount);
+  }
+
+  /**
+   * Finds a total of groups that have their own statistics. If the amounts do not confirm those, as
+   * with weighted averages, the row must both lack a key and match in enough digits.
+   */
+  private void trackGroupTotal(
+      CsvRow row,
+      BigDecimal amount,
+      List<CsvGroupStatistics.Statistic> namedStatistics,
+      boolean lacksKey) {
+    if (namedStatistics.isEmpty()) {
+      boolean isTotal =
+          (groupStatistics.hasOnlyClosedGroups()
+                  && (groupStatistics.hasGroupOfSeveralRows() || !identifiesItem(row))
+                  && isUnlabelledTotal(totalOfGroups, amount, lacksKey))
+              || (lacksKey && isUnlabelledTotal(totalWithoutNamedStatistics, amount, false));
+      groupTotalRow = isTotal ? row : null;
+      totalWithoutNamedStatistics = totalWithoutNamedStatistics.addAmount(amount);
+    } else if (groupTotalRow != null && identifiesItem(groupTotalRow)) {
+      // A row with a key above a statistic may be a group of its own.
+      groupTotalRow = null;
+    }
+    if (!groupStatistics.addAmount(amount, namedStatistics)) {
+      totalOfGroups = totalOfGroups.addAmount(amount);
+    }
+  }
+
+  private static boolean identifiesItem(CsvRow row) {
+    return !GENERIC_KEY_PATTERN.matcher(row.cells().get(0)).matches()
+        && classifyRow(row) != RowKind.TOTAL;
   }
 
   private boolean isStatistic(BigDecimal amount) {
@@ -243,6 +292,9 @@ final class CsvTotalDetector {
     }
     if (trailingCandidate != null) {
       throw createException(trailingCandidate.row());
+    }
+    if (groupTotalRow != null) {
+      throw createException(groupTotalRow);
     }
   }
 
