@@ -229,6 +229,27 @@ class CsvMisreadTest extends InputTestBase {
   }
 
   @Test
+  void readsUnratedRowThatIsTheSumWithoutAverageRatings() {
+    assertThat(
+            readRows(
+                "k,rating,v\nAnn,Good,2\nBob,Average,4\nCy,Average,7\nDi,Poor,1\nEd,Average,5\nFlo,,3"))
+        .hasSize(6);
+    assertThat(readRows("k,rating,v\na,Good,2\nb,Average,9\nc,Poor,5\nd,,7")).hasSize(4);
+  }
+
+  @Test
+  void refusesSmallTotalBelowGroupAverages() {
+    for (String rows :
+        List.of(
+            "N,a,10\nN,b,30\nN,Average,17\nS,c,5\nS,d,15\nS,Average,8\nCompany,,60",
+            "1,a,10\n2,b,30\n3,Average,20\n4,c,5\n5,d,15\n6,Average,10\n7,,60",
+            "1,a,10\n2,Average,10\n3,c,5\n4,d,16\n5,Average,10.5\n6,,31",
+            "a,x,10\nb,x,30\nQ1,Average,17\nc,x,5\nd,x,15\nQ2,Average,8\n,,60")) {
+      assertInvalid(() -> readRows("k,note,v\n" + rows), "total of column 'v'");
+    }
+  }
+
+  @Test
   void readsLedgerThatRepeatsAnOpenAmount() {
     assertThat(readRows("k,v\na,500.00\nb,-500.00\nc,120.50\nd,120.50\n")).hasSize(4);
     assertThat(readRows("k,v\na,120.50\nb,500.00\nc,-500.00\nd,120.50\n")).hasSize(4);
