@@ -61,6 +61,7 @@ public final class CsvTable implements AutoCloseable {
       CsvRow header = CsvRow.findHeader(firstRows, options);
       hasSkippedRows |= header.lineNumber() > firstRows.get(0).lineNumber();
       Map<String, Field> fields = detectFields(file, header);
+      refuseUnitRow(file, header);
       if (columns.isEmpty()) {
         createTable(fields.keySet());
       } else if (!fields.keySet().equals(columns.keySet())) {
@@ -183,6 +184,29 @@ public final class CsvTable implements AutoCloseable {
         appender.endRow();
       }
       appender.flush();
+    }
+  }
+
+  private void refuseUnitRow(CsvFile file, CsvRow header) {
+    Iterator<CsvRow> rows = readDataRows(file, header).iterator();
+    // With header=false, the header has line number 0.
+    if (header.lineNumber() == 0 || !rows.hasNext()) {
+      return;
+    }
+    CsvRow row = rows.next();
+    int unitIndex =
+        CsvUnitRow.findUnitIndex(
+            row,
+            rows,
+            nullTexts,
+            index ->
+                options.findType(getName(header, index)).filter("VARCHAR"::equals).isPresent());
+    if (unitIndex >= 0) {
+      throw StagewriteException.ofInvalidInput(
+          "the row %s in line %d may hold the units of its columns, which would be counted as data. Remove it, or pass %s if it is data",
+          row.cells(),
+          row.lineNumber(),
+          options.formatArgument("type." + getName(header, unitIndex) + "=VARCHAR"));
     }
   }
 
