@@ -14,6 +14,8 @@
 | `item,amount`, `a,1`, `b,2`, `c,3` | Three prices, which add up to 6 | Two prices and their total, which add up to 3 |
 
 Refusing both would refuse every header that the query does not name, and every list that ends 1, 2, 3. The first meaning is read; `header=false` states the other.
-This shows that the files are ambiguous. Where refusal begins, at three addends and three digits, is a choice: an unlabelled total of two long amounts could be refused too.
+This shows that the files are ambiguous. Where refusal begins, at three addends and three digits, is a choice. By enumeration, the last
+of three integers from 1 to 10 is the sum of the others in 4.5% of all lists, and the last of four in 1.2%. From 1 to 99, it is 0.50% and 0.16%.
+Refusing two long addends [was tried and undone](bug-csv-total-of-two-amounts.md).
 
 **Tests.** `CsvHeaderTest`, `CsvMisreadTest`.
