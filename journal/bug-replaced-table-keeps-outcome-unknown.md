@@ -1,7 +1,7 @@
-# `run` always exits 5 for a COMMITTING job whose catalog table was replaced
+# `run` always exited 5 for a COMMITTING job whose catalog table was replaced
 
-**Found by** an independent tester (a model) of the fixes of catalogs and inputs. It is open, and no fix was tried.
-
-**Cause.** It is a regression of [an earlier fix](bug-published-job-exits-as-invalid.md): `OutcomeReader.classifyLoadFailure` reads the head only for a COMMITTED job.
-
-**Test.** `known-issues/replaced_table_keeps_outcome_unknown.py` is expected to fail.
+- **Found by:** an independent tester (a model) of the fixes of catalogs and inputs.
+- **Symptom:** Every repetition reported an unknown outcome, and advised both for and against another job id.
+- **Cause:** [An earlier fix](bug-published-job-exits-as-invalid.md) read the head only for a COMMITTED job.
+- **Fix:** The refusal stands if the head is readable and the table is missing or has another UUID.
+- **Test:** Both cases of `UnknownOutcomeTest.resendOfCommittingJobIsRefusedAfterItsTableWasDropped` failed without the fix.

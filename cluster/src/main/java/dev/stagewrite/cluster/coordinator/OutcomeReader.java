@@ -10,6 +10,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -89,17 +90,16 @@ record OutcomeReader(Environment environment) {
       if (failure.code() != ErrorCode.INVALID_INPUT || !table.isInCatalog()) {
         return failure;
       }
-      JobState.Status status =
-          JobStateMachine.findStates(table, List.of(key.jobId())).values().stream()
-              .filter(entry::hasOptionsOf)
-              .map(JobState::status)
-              .findAny()
-              .orElse(null);
-      mayBePublished = status == JobState.Status.COMMITTING || status == JobState.Status.COMMITTED;
-      if (status == JobState.Status.COMMITTED) {
-        // With a readable head, the failure has another cause, such as a replaced table.
-        table.findHead();
+      JobState state = JobStateMachine.findStates(table, List.of(key.jobId())).get(key.jobId());
+      if (state == null || !entry.hasOptionsOf(state)) {
         return failure;
+      }
+      boolean isCommitting = state.status() == JobState.Status.COMMITTING;
+      mayBePublished = isCommitting || state.status() == JobState.Status.COMMITTED;
+      if (mayBePublished) {
+        // With a readable head, a repetition can resolve only an intent of the same table.
+        Optional<TableHead> head = table.findHead();
+        mayBePublished = isCommitting && StateReconciler.belongsToTable(state, head);
       }
     } catch (RuntimeException e) {
       LOGGER.debug("{} has no readable outcome: {}", key.formatLogFields(), e.toString());

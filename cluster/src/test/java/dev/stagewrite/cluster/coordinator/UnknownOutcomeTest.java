@@ -13,6 +13,8 @@ import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.query.QueryRequest;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
@@ -64,6 +66,33 @@ class UnknownOutcomeTest {
       catalog.fault = TestCatalog.NO_FAULT;
       assertThat(cluster.createClient().awaitProgress(submission.toKey()).result().version())
           .isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendOfCommittingJobIsRefusedAfterItsTableWasDropped(
+      boolean isTableRecreated, @TempDir Path directory) throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory);
+        TestCatalog catalog = new TestCatalog(cluster.getWarehouse())) {
+      cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
+      cluster.startCoordinator();
+      cluster.startWorker(1);
+      expireTokenAfterCommit(catalog);
+      assertUnknownOutcome(cluster);
+
+      catalog.fault = TestCatalog.NO_FAULT;
+      TableIdentifier tableName = TableIdentifier.of("billing", "invoices");
+      Schema schema = catalog.backend.loadTable(tableName).schema();
+      catalog.backend.dropTable(tableName, false);
+      if (isTableRecreated) {
+        catalog.backend.createTable(tableName, schema);
+      }
+
+      assertThatThrownBy(() -> cluster.createClient().runJob(submission, progress -> {}))
+          .hasMessageContaining("is COMMITTING and belongs to an earlier table")
+          .extracting(StagewriteException::getCodeOf)
+          .isEqualTo(ErrorCode.INVALID_INPUT);
     }
   }
 
