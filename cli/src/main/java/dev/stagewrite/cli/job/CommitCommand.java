@@ -5,10 +5,13 @@ import dev.stagewrite.cli.common.LocalOption;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.commit.LoadFailureClassifier;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.RetryPolicy;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.plan.JobStages;
@@ -49,8 +52,17 @@ final class CommitCommand implements Runnable {
   @Override
   public void run() {
     RetryPolicy waitPolicy = RetryPolicy.ofTimeout(Units.parseDuration("--wait", waitDuration));
-    boolean isAlreadyCommitted =
-        new JobInspector(job.openTable()).findOutcome(job.getJobId()).isPresent();
+    Table table = job.openTable();
+    try {
+      output.printResult(loadAndCommitJob(table, waitPolicy));
+    } catch (StagewriteException e) {
+      throw new LoadFailureClassifier(table.getEnvironment(), table.getLocation(), job.getJobId())
+          .classifyFailure(e, state -> true);
+    }
+  }
+
+  private Report loadAndCommitJob(Table table, RetryPolicy waitPolicy) {
+    boolean isAlreadyCommitted = new JobInspector(table).findOutcome(job.getJobId()).isPresent();
     CommitResult result =
         job.applyUnlessEnded(
             openedJob -> {
@@ -64,7 +76,7 @@ final class CommitCommand implements Runnable {
               return waitPolicy.retryOn(ErrorCode.FRAGMENTS_MISSING, () -> commitJob(committer));
             },
             outcome -> outcome);
-    output.printResult(new Report(result, isAlreadyCommitted));
+    return new Report(result, isAlreadyCommitted);
   }
 
   private CommitResult commitJob(Committer committer) {

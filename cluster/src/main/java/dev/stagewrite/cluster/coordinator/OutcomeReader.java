@@ -6,11 +6,10 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.commit.LoadFailureClassifier;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -21,16 +20,12 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Compares what a coordinator remembers of an ended job with the store. Another process can commit
  * or abort the job, roll it back, or drop its table and reuse its id. Thread-safe.
  */
 record OutcomeReader(Environment environment) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OutcomeReader.class);
-
   /** Returns the progress of a job that is neither ended in the store nor running. */
   static JobProgress describeAbsence(JobKey key) {
     return JobProgress.ofEmpty(
@@ -78,37 +73,11 @@ record OutcomeReader(Environment environment) {
     }
   }
 
-  /**
-   * Returns what to report if a job cannot be opened or loaded. For a job that may be published in
-   * a catalog that refuses requests, {@code failure} would say that nothing was published.
-   */
+  /** Returns what to report if a job cannot be opened or loaded. */
   Failure classifyLoadFailure(JobEntry entry, Failure failure) {
-    JobKey key = entry.key();
-    boolean mayBePublished = false;
-    try {
-      Table table = Table.at(environment, key.table());
-      if (failure.code() != ErrorCode.INVALID_INPUT || !table.isInCatalog()) {
-        return failure;
-      }
-      JobState state = JobStateMachine.findStates(table, List.of(key.jobId())).get(key.jobId());
-      if (state == null || !entry.hasOptionsOf(state)) {
-        return failure;
-      }
-      boolean isCommitting = state.status() == JobState.Status.COMMITTING;
-      mayBePublished = isCommitting || state.status() == JobState.Status.COMMITTED;
-      if (mayBePublished) {
-        // With a readable head, a repetition can resolve only an intent of the same table.
-        Optional<TableHead> head = table.findHead();
-        mayBePublished = isCommitting && StateReconciler.belongsToTable(state, head);
-      }
-    } catch (RuntimeException e) {
-      LOGGER.debug("{} has no readable outcome: {}", key.formatLogFields(), e.toString());
-    }
-    return mayBePublished
-        ? new Failure(
-            ErrorCode.OUTCOME_UNKNOWN,
-            Committer.describeUnknownOutcome(key.table(), key.jobId(), failure.message()))
-        : failure;
+    return Failure.of(
+        new LoadFailureClassifier(environment, entry.key().table(), entry.key().jobId())
+            .classifyFailure(failure.toException(), entry::hasOptionsOf));
   }
 
   /** Returns {@code profile} with the outcome that the stored job has reached since, if any. */

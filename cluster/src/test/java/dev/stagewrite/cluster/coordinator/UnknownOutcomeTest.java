@@ -15,9 +15,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.exceptions.NotAuthorizedException;
-import org.apache.iceberg.rest.RESTResponse;
-import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,18 +28,6 @@ class UnknownOutcomeTest {
               Location.parse("iceberg://lake/billing/invoices"),
               "SELECT 1 AS id",
               Map.of()));
-
-  private static void expireTokenAfterCommit(TestCatalog catalog) {
-    catalog.fault =
-        (request, handler) -> {
-          RESTResponse response = handler.get();
-          if (response instanceof LoadTableResponse table
-              && table.tableMetadata().currentSnapshot() != null) {
-            throw new NotAuthorizedException("The token has expired");
-          }
-          return response;
-        };
-  }
 
   private void assertUnknownOutcome(ClusterFixture cluster) {
     assertThatThrownBy(() -> cluster.createClient().runJob(submission, progress -> {}))
@@ -59,7 +44,7 @@ class UnknownOutcomeTest {
       cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
       cluster.startCoordinator();
       cluster.startWorker(1);
-      expireTokenAfterCommit(catalog);
+      catalog.expireTokenAfterCommit();
 
       assertUnknownOutcome(cluster);
 
@@ -78,7 +63,7 @@ class UnknownOutcomeTest {
       cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
       cluster.startCoordinator();
       cluster.startWorker(1);
-      expireTokenAfterCommit(catalog);
+      catalog.expireTokenAfterCommit();
       assertUnknownOutcome(cluster);
 
       catalog.fault = TestCatalog.NO_FAULT;
@@ -109,7 +94,7 @@ class UnknownOutcomeTest {
       if (isCommitRecorded) {
         cluster.createClient().runJob(submission, progress -> {});
       }
-      expireTokenAfterCommit(catalog);
+      catalog.expireTokenAfterCommit();
       if (!isCommitRecorded) {
         assertUnknownOutcome(cluster);
       }

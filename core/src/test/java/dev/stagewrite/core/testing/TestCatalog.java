@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
 import org.apache.iceberg.rest.HTTPRequest;
@@ -17,6 +18,7 @@ import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
 
@@ -61,6 +63,19 @@ public final class TestCatalog implements AutoCloseable {
       System.out.println(catalog.server.getURI());
       System.in.readAllBytes();
     }
+  }
+
+  /** Applies each request, but answers 401 in place of a table that has a snapshot. */
+  public void expireTokenAfterCommit() {
+    fault =
+        (request, handler) -> {
+          RESTResponse response = handler.get();
+          if (response instanceof LoadTableResponse table
+              && table.tableMetadata().currentSnapshot() != null) {
+            throw new NotAuthorizedException("The token has expired");
+          }
+          return response;
+        };
   }
 
   /** Writes {@code catalogs.properties} in {@code directory}, and returns that file. */
