@@ -6,6 +6,6 @@
 
 **Cause.** Iceberg's error handlers report every 404 as a missing table or namespace.
 
-**Fix.** For loads, creations and commits, `TableErrorHandler` takes a 404 without Iceberg's error body for an outage. The body needs no `type`.
+**Fix.** For loads, creations and commits, `TableErrorHandler` takes a 404 without Iceberg's error body for an outage. [A later fix](bug-catalog-gateway-json-404.md) also requires a `type` in it.
 
 **Test.** `CatalogOutageTest.notFoundOfGatewayIsNoAbsence` failed in all three cases without the fix.

@@ -28,7 +28,8 @@ final class TableErrorHandler extends ErrorHandler {
   @Override
   public void accept(ErrorResponse error) {
     // A gateway without a route answers 404 too, which says nothing about the table.
-    if (error.code() == 404 && UNPARSED_TYPE.equals(error.type())) {
+    // The REST specification requires error.type, whose value differs between catalogs.
+    if (error.code() == 404 && (error.type() == null || UNPARSED_TYPE.equals(error.type()))) {
       throw new RESTException("HTTP 404 without the error body of an Iceberg catalog");
     }
     if (error.code() == EXPIRED_TOKEN_STATUS) {

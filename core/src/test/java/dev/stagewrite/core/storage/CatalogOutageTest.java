@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A catalog whose OAuth2 tokens expire, or whose gateway answers in its place. */
 class CatalogOutageTest {
   private static final Location TABLE = Location.parse("iceberg://lake/billing/invoices");
-  private static final String ERROR = "{\"error\":{\"code\":%d,\"message\":\"refused\"}}";
+  private static final String ERROR =
+      "{\"error\":{\"code\":%d,\"type\":\"CatalogException\",\"message\":\"refused\"}}";
 
   private final AtomicInteger issuedTokenCount = new AtomicInteger();
   private volatile String validToken = "first";
@@ -89,7 +90,14 @@ class CatalogOutageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "404 page not found", "{\"status\":404,\"error\":\"Not Found\"}"})
+  @ValueSource(
+      strings = {
+        "",
+        "404 page not found",
+        "{\"status\":404,\"error\":\"Not Found\"}",
+        "{\"error\":{\"code\":404,\"message\":\"Method not found.\",\"status\":\"NOT_FOUND\"}}",
+        "{\"error\":{\"code\":404,\"message\":\"Not Found\"}}"
+      })
   void notFoundOfGatewayIsNoAbsence(String body) {
     tableBody = body;
 
@@ -97,6 +105,20 @@ class CatalogOutageTest {
     assertFailure(
         () -> client.updateTable(TABLE, new UpdateTableRequest(List.of(), List.of())),
         ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NoSuchTableException",
+        "NoSuchNamespaceException",
+        "NoSuchIcebergTableException",
+        "BaseException"
+      })
+  void notFoundWithErrorTypeIsAbsence(String type) {
+    tableBody = ERROR.formatted(404).replace("CatalogException", type);
+
+    assertThat(client.findTable(TABLE)).isEmpty();
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
