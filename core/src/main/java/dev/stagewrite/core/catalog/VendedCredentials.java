@@ -24,6 +24,8 @@ final class VendedCredentials {
   /** Limits the requests to a catalog that returns nearly expired credentials from its cache. */
   private static final Duration MINIMUM_REFRESH_DELAY = Duration.ofSeconds(1);
 
+  private static final String EXPIRY_PROPERTY = "s3.session-token-expires-at-ms";
+
   private VendedCredentials() {}
 
   /**
@@ -62,7 +64,7 @@ final class VendedCredentials {
     long nowMillis = System.currentTimeMillis();
     long expiryMillis =
         PropertyUtil.propertyAsLong(
-            settings, "s3.session-token-expires-at-ms", nowMillis + DEFAULT_LIFETIME.toMillis());
+            settings, EXPIRY_PROPERTY, nowMillis + DEFAULT_LIFETIME.toMillis());
     return Optional.of(
         new CredentialRoutes.Grant(
             sessionToken == null
@@ -72,6 +74,9 @@ final class VendedCredentials {
             settings.getOrDefault("client.region", settings.get("s3.region")),
             Instant.ofEpochMilli(
                 nowMillis
-                    + Math.max((expiryMillis - nowMillis) / 2, MINIMUM_REFRESH_DELAY.toMillis()))));
+                    + Math.max((expiryMillis - nowMillis) / 2, MINIMUM_REFRESH_DELAY.toMillis())),
+            settings.containsKey(EXPIRY_PROPERTY)
+                ? Instant.ofEpochMilli(expiryMillis)
+                : Instant.MAX));
   }
 }

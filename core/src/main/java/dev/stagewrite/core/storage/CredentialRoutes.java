@@ -20,12 +20,21 @@ public final class CredentialRoutes {
    * @param endpoint null for the process's own endpoint
    * @param region null for the process's own region
    * @param refreshTime when new credentials are requested
+   * @param expiryTime {@link Instant#MAX} if unknown
    */
   public record Grant(
       AwsCredentials credentials,
       @Nullable String endpoint,
       @Nullable String region,
-      Instant refreshTime) {
+      Instant refreshTime,
+      Instant expiryTime) {
+    private boolean hasOwnEndpoint(Map<String, String> variables) {
+      return endpoint == null
+          || S3Settings.fromVariables(variables, () -> credentials)
+              .endpoints()
+              .contains(S3Settings.parseEndpoint(endpoint));
+    }
+
     @Override
     public String toString() {
       return "Grant[endpoint=" + endpoint + ", refreshTime=" + refreshTime + "]";
@@ -38,22 +47,45 @@ public final class CredentialRoutes {
     private volatile Grant grant;
     private volatile @Nullable ObjectStore store;
 
+    /** An expired grant that the refresher did not renew. */
+    private volatile @Nullable Grant disabledGrant;
+
     private Route(Grant grant, Runnable refresher) {
       this.grant = grant;
       this.refresher = refresher;
     }
 
-    /** Returns a client with current credentials. Its other settings are in {@code variables}. */
-    ObjectStore getStore(Map<String, String> variables) {
+    /**
+     * Returns a client with current credentials. Its other settings are in {@code variables}.
+     * Returns null if the process's own credentials apply, because the grant has expired and was
+     * not renewed.
+     */
+    @Nullable ObjectStore getStore(Map<String, String> variables) {
       ObjectStore current = store;
       return current != null && Instant.now().isBefore(grant.refreshTime())
           ? current
           : refreshStore(variables);
     }
 
-    private synchronized ObjectStore refreshStore(Map<String, String> variables) {
-      if (!Instant.now().isBefore(grant.refreshTime())) {
+    /** Makes the next request run the refresher of a disabled grant again. */
+    void enableRefresh() {
+      disabledGrant = null;
+    }
+
+    private synchronized @Nullable ObjectStore refreshStore(Map<String, String> variables) {
+      Grant previous = grant;
+      if (previous.equals(disabledGrant)) {
+        return null;
+      }
+      if (!Instant.now().isBefore(previous.refreshTime())) {
         refresher.run();
+        // A job of a renamed table must not continue to write its files to another store.
+        if (previous.equals(grant)
+            && Instant.now().isAfter(previous.expiryTime())
+            && previous.hasOwnEndpoint(variables)) {
+          disabledGrant = previous;
+          return null;
+        }
       }
       if (store == null) {
         Map<String, String> settings = new HashMap<>(variables);

@@ -73,7 +73,18 @@ public final class ObjectStores {
         }
         CredentialRoutes.Route route = routes.findRoute(location);
         ObjectStore store = route == null ? s3Store : route.getStore(variables);
-        return request.apply(store != null ? store : createDefaultStore());
+        if (store != null) {
+          return request.apply(store);
+        }
+        try {
+          return request.apply(createDefaultStore());
+        } catch (RuntimeException e) {
+          if (route != null) {
+            // The table may return to its name or location.
+            route.enableRefresh();
+          }
+          throw e;
+        }
       }
 
       @Override

@@ -150,7 +150,7 @@ public record S3Settings(
             : AwsSessionCredentials.create(accessKey, secretKey, sessionToken));
   }
 
-  private static URI parseEndpoint(String text) {
+  static URI parseEndpoint(String text) {
     try {
       URI endpoint = URI.create(text.replaceFirst("/+$", ""));
       if (endpoint.getHost() == null

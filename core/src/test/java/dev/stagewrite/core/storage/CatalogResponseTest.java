@@ -93,7 +93,8 @@ class CatalogResponseTest {
             AwsBasicCredentials.create("key", "secret"),
             "http://127.0.0.1:" + server.getAddress().getPort(),
             "us-east-1",
-            Instant.EPOCH);
+            Instant.EPOCH,
+            Instant.MAX);
     List<String> loadedNames = new ArrayList<>();
     List.of("old", "new")
         .forEach(name -> routes.putGrant(TestTable.LOCATION, expired, () -> loadedNames.add(name)));
