@@ -541,6 +541,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [correlated-last-collects-all-rows](bug-correlated-last-collects-all-rows.md) | A correlated last() of a sorted CTE is slow |
 | [cte-named-like-column-is-refused](bug-cte-named-like-column-is-refused.md) | A sorted CTE with the name of a column is refused |
 | [selective-filter-reorders-rows](bug-selective-filter-reorders-rows.md) | A selective filter changed the order that an aggregate saw |
+| [correlated-limit-takes-any-row](bug-correlated-limit-takes-any-row.md) | A job's correlated LIMIT took any row of its key |
+| [csv-unit-row](bug-csv-unit-row.md) | A CSV row of units was published |
+| [distinct-on-hides-union-sort-key](bug-distinct-on-hides-union-sort-key.md) | DISTINCT ON hid the sort key of a union |
+| [local-correlated-limit-takes-any-row](bug-local-correlated-limit-takes-any-row.md) | A local correlated LIMIT took any row of an input |
+| [mixed-workers-reorder-exchange](bug-mixed-workers-reorder-exchange.md) | Workers of 0.1.0 beside newer ones change the row order |
+| [slow-fetch-beside-two-failing-workers](bug-slow-fetch-beside-two-failing-workers.md) | Two failing workers stopped a job during a slow fetch |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

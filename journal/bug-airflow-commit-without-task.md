@@ -15,3 +15,5 @@ rejected: it misses SIGKILL, and a retry would lose the work.
 task with the same query. A recreated run has the ids of the deleted one, so its append counts as a retry. No fix of these two was tried.
 
 **Test.** `test_task_marked_failed_publishes_nothing` under Airflow's scheduler, and `test_concurrent_equal_map_indexes_append_at_most_once`.
+
+**Later.** [Renamed tasks](bug-airflow-renamed-task.md) and [recreated runs](bug-airflow-recreated-run.md) were partly fixed.

@@ -12,3 +12,5 @@ A correlated `row_number() OVER ()` gets the same key, unless the SQL also has a
 **Cost.** One more sort key, and no [second scan](deduplication.md) in place of sorting wide rows. A job over 5 million rows took 8.5 s against 8.0 s, in single runs on a busy machine.
 
 **Test.** `CorrelatedOrderTest.equalityCorrelationNumbersRowsInInputOrder`.
+
+**Still open.** With another correlation than equality and an input that is not broadcast, the join can reorder the rows before they are numbered. Of four such jobs over 5 million rows, two became right, one stayed wrong, and one took a later row for 4.5 million rows instead of 2.8 million.

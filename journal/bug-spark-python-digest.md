@@ -12,3 +12,5 @@ dropped calls whose result the pickle discards. These set a function's captured 
 **Open.** Pickles above 4 MiB are compared as bytes, and `parallelize(range(...))` captures its parallelism. Both can refuse a retry.
 
 **Test.** The four Python tests of `ReusedJobIdTest`. Also 21 queries in PySpark 4.1.2, each retried and changed in a new application.
+
+**Later.** These refusals were [reduced](bug-spark-refused-retries.md).

@@ -23,3 +23,5 @@ The case that showed the repeated group (`nanosecond_partition_groups`) expected
 independent tester (a model) confirmed that it required silent truncation, and replaced it: one group with an explicit cast, two without,
 exact values in version 3, and in version 2 a failure that names the column and both remedies and publishes nothing.
 `NanosecondTest.groupsByNanosecondPartitionColumn` asserts the same.
+
+**Later.** Other `INT96` columns were [fixed too](bug-int96-nanoseconds.md).

@@ -10,3 +10,5 @@
   duration.
 - **Test:** `GuardRewritesTest`, `GuardRefusalsTest`; `EngineGuardsTest` for the sample, whose bias showed only on one thread.
 - **Cost:** A sample with `REPEATABLE` selects other rows than before.
+
+**Later.** The two remaining entries have [their own fix](bug-remaining-engine-defects.md).
