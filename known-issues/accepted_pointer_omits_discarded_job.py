@@ -5,14 +5,12 @@ UUID. If the earlier table's version 1 has expired, the job stays committed with
 rows. Control: no version has expired.
 """
 
-from support import releases
 from support.commands import build_append, run_checked, run_command
+from support.releases import build_release
 from support.scenario import IS_CONTROL, directory, require_setup
 from support.tables import query_table
 
-# The control needs release 0.1.0 too.
-vars(releases)["IS_CONTROL"] = False
-old_launcher = releases.build_release("0.1.0")
+old_launcher = build_release("0.1.0", is_trigger=False)
 table = directory / "invoices"
 for night in (1, 2, 3):
     run_checked(*build_append(table, night), launcher=old_launcher)

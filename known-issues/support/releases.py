@@ -10,9 +10,9 @@ from support.scenario import IS_CONTROL, ROOT
 COMMITS = {"0.1.0": "e666e59", "0.2.0": "c601b19"}
 
 
-def build_release(version: str) -> Path:
-    """Return the release's launcher, or the current one in a control run."""
-    if IS_CONTROL:
+def build_release(version: str, *, is_trigger: bool = True) -> Path:
+    """Return the release's launcher, or the current one in a control run if is_trigger."""
+    if IS_CONTROL and is_trigger:
         return LAUNCHER
     checkout = ROOT / ".cache/releases" / version
     checkout.mkdir(parents=True, exist_ok=True)
