@@ -549,6 +549,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [slow-fetch-beside-two-failing-workers](bug-slow-fetch-beside-two-failing-workers.md) | Two failing workers stopped a job during a slow fetch |
 | [tests-that-hide-faults](bug-tests-that-hide-faults.md) | Tests that could hide a fault |
 | [accepted-pointer-omits-discarded-job](bug-accepted-pointer-omits-discarded-job.md) | `repair --accept-pointer` omits a discarded job of 0.1.0 |
+| [hung-catalog-blocks-status-page](bug-hung-catalog-blocks-status-page.md) | A hung catalog blocked the status page and the metrics |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

@@ -58,6 +58,7 @@ public final class Coordinator
   private final JobBackend backend;
   private final JobLimits defaultLimits;
   private final LeaderLease lease;
+  private final StatusRefresher statusRefresher;
   private final EventCounters counters = new EventCounters();
 
   private final Set<WorkerConnection> connections = new LinkedHashSet<>();
@@ -119,6 +120,7 @@ public final class Coordinator
     this.backend = backend;
     this.defaultLimits = settings.defaultLimits();
     this.environment = environment;
+    this.statusRefresher = new StatusRefresher(environment);
     this.name = settings.name();
     this.lease =
         new LeaderLease(settings, environment.generateUuid(), tasks::getNanos, new TermListener());
@@ -228,7 +230,7 @@ public final class Coordinator
    * Returns as {@link #getStatus} does, with the outcomes that ended jobs now have in the store.
    */
   public ClusterStatus readStatus() {
-    return isActive() ? createStatus(new OutcomeReader(environment)::refreshStatuses) : getStatus();
+    return isActive() ? createStatus(statusRefresher::refreshStatuses) : getStatus();
   }
 
   private ClusterStatus createStatus(UnaryOperator<List<JobStatus>> refreshStatuses) {

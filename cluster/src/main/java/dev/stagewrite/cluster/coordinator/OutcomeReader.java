@@ -17,7 +17,6 @@ import dev.stagewrite.core.table.TableHead;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -86,35 +85,8 @@ record OutcomeReader(Environment environment) {
     return isJobOpen(stored) ? profile : profile.withOutcome(stored);
   }
 
-  /**
-   * Updates the outcomes of ended jobs, and omits the committed jobs that the store no longer has.
-   */
-  List<JobStatus> refreshStatuses(List<JobStatus> statuses) {
-    Map<JobKey, Optional<JobProgress>> refreshed = new ConcurrentHashMap<>();
-    environment
-        .parallelism()
-        .forEach(
-            List.copyOf(
-                statuses.stream()
-                    .map(JobStatus::progress)
-                    .filter(JobProgress::hasEnded)
-                    .collect(Collectors.groupingBy(progress -> progress.key().table()))
-                    .values()),
-            jobsOfTable -> refreshed.putAll(refreshTable(jobsOfTable)));
-    return statuses.stream()
-        .flatMap(
-            status ->
-                refreshed
-                    .getOrDefault(status.progress().key(), Optional.of(status.progress()))
-                    .map(
-                        progress ->
-                            new JobStatus(progress, status.schedule(), status.elapsedMillis()))
-                    .stream())
-        .toList();
-  }
-
   /** Reads the head once for all {@code jobs}. A table that cannot be read changes none of them. */
-  private Map<JobKey, Optional<JobProgress>> refreshTable(List<JobProgress> jobs) {
+  Map<JobKey, Optional<JobProgress>> refreshTable(List<JobProgress> jobs) {
     try {
       Table table = Table.at(environment, jobs.get(0).key().table());
       Map<String, JobState> states =

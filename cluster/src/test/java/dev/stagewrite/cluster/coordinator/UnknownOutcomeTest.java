@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.ErrorCode;
@@ -13,6 +14,8 @@ import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.query.QueryRequest;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,36 @@ class UnknownOutcomeTest {
       catalog.fault = TestCatalog.NO_FAULT;
       assertThat(cluster.createClient().runJob(submission, progress -> {}).result().version())
           .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void statusHasKnownOutcomeWhileCatalogHangs(@TempDir Path directory) throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory);
+        TestCatalog catalog = new TestCatalog(cluster.getWarehouse())) {
+      cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
+      Coordinator coordinator = cluster.startCoordinator();
+      cluster.startWorker(1);
+      cluster.createClient().runJob(submission, progress -> {});
+      CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+      catalog.fault =
+          (request, handler) -> {
+            recovery.join();
+            return handler.get();
+          };
+      try {
+        // The second call finds the first one's request still running.
+        for (int callIndex = 0; callIndex < 2; callIndex++) {
+          assertThat(
+                  CompletableFuture.supplyAsync(coordinator::readStatus)
+                      .get(30, TimeUnit.SECONDS)
+                      .jobs())
+              .extracting(job -> job.progress().phase())
+              .containsExactly(JobProgress.Phase.COMMITTED);
+        }
+      } finally {
+        recovery.complete(true);
+      }
     }
   }
 }
