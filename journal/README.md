@@ -550,6 +550,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [tests-that-hide-faults](bug-tests-that-hide-faults.md) | Tests that could hide a fault |
 | [accepted-pointer-omits-discarded-job](bug-accepted-pointer-omits-discarded-job.md) | `repair --accept-pointer` omits a discarded job of 0.1.0 |
 | [hung-catalog-blocks-status-page](bug-hung-catalog-blocks-status-page.md) | A hung catalog blocked the status page and the metrics |
+| [catalog-gateway-json-404](bug-catalog-gateway-json-404.md) | A gateway's 404 in Google's JSON format was taken for a dropped catalog table |
+| [hung-catalog-blocks-other-jobs](bug-hung-catalog-blocks-other-jobs.md) | A hung catalog blocked the planning of other jobs |
+| [vended-keys-outlive-table](bug-vended-keys-outlive-table.md) | Expired vended credentials stayed in use at a location that their table had left |
+| [vended-reader-keys-block-writes](bug-vended-reader-keys-block-writes.md) | A catalog's read-only credentials block writes to the same table by path |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

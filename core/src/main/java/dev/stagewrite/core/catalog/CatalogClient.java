@@ -7,6 +7,7 @@ import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -85,6 +86,7 @@ public final class CatalogClient {
   private final String name;
   private final Map<String, String> properties;
   private @Nullable Connection connection;
+  private volatile @Nullable RESTException lastConnectionTimeout;
 
   /** Shared by successive connections, so that replacing one ends no request. */
   private @Nullable RESTClient httpClient;
@@ -318,7 +320,26 @@ public final class CatalogClient {
         : ErrorCode.FAILURE;
   }
 
-  private synchronized Connection openConnection() {
+  /** Threads that waited for an attempt share its timeout, or each would repeat it in turn. */
+  private Connection openConnection() {
+    RESTException earlierTimeout = lastConnectionTimeout;
+    synchronized (this) {
+      RESTException timeout = lastConnectionTimeout;
+      if (connection == null && timeout != null && !timeout.equals(earlierTimeout)) {
+        throw timeout;
+      }
+      try {
+        return createConnectionIfAbsent();
+      } catch (RESTException e) {
+        if (e.getCause() instanceof SocketTimeoutException) {
+          lastConnectionTimeout = e;
+        }
+        throw e;
+      }
+    }
+  }
+
+  private synchronized Connection createConnectionIfAbsent() {
     if (connection == null) {
       AuthManager authentication =
           applyProperties(() -> AuthManagers.loadAuthManager(name, properties));

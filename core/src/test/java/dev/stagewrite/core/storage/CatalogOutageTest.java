@@ -3,16 +3,23 @@ package dev.stagewrite.core.storage;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.catalog.CatalogClient;
 import dev.stagewrite.core.catalog.Catalogs;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +126,35 @@ class CatalogOutageTest {
     tableBody = ERROR.formatted(404).replace("CatalogException", type);
 
     assertThat(client.findTable(TABLE)).isEmpty();
+  }
+
+  @Test
+  void waitingThreadsShareTimeoutOfConnection() throws Exception {
+    // The kernel accepts connections, and nothing answers them.
+    try (ServerSocket socket = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      CatalogClient hungClient =
+          Catalogs.of(
+                  Map.of(
+                      "lake.uri",
+                      "http://127.0.0.1:" + socket.getLocalPort(),
+                      "lake.rest.client.socket-timeout-ms",
+                      "2000"))
+              .getClient(TABLE);
+      Set<Throwable> causes = ConcurrentHashMap.newKeySet();
+      int threadCount = 8;
+
+      Parallelism.ofThreads(threadCount)
+          .forEachIndex(
+              threadCount,
+              index -> {
+                Throwable failure = catchThrowable(() -> hungClient.findTable(TABLE));
+                assertThat(StagewriteException.getCodeOf(failure))
+                    .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+                causes.add(failure.getCause());
+              });
+
+      assertThat(causes).hasSizeLessThan(threadCount / 2);
+    }
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
