@@ -51,6 +51,8 @@ final class IndirectReads {
 
   private static final Pattern FOREACH_ACTION = Pattern.compile(".*Dataset\\.foreach");
 
+  private static final Pattern SQL_CALL_SITE = Pattern.compile(".*SparkSession\\.sql\\(");
+
   /** A stream gives all executions of its thread this call site, which hides their actions. */
   private static final Pattern STREAM_CALL_SITE = Pattern.compile(".*DataStreamWriter\\.");
 
@@ -270,11 +272,29 @@ final class IndirectReads {
             Comparator.comparing(
                     (PossibleRead read) -> read.version() == table.head().getCurrentVersion())
                 .thenComparingLong(PossibleRead::version))
+        .or(
+            () ->
+                executions.stream()
+                    .flatMap(
+                        execution -> listFallbackVersions(execution).max(Long::compare).stream())
+                    .findFirst()
+                    .map(version -> new PossibleRead(version, "")))
         .filter(
             read ->
                 OwnCommits.hasOtherChange(
                     table.head(), read.version(), read.description()::contains))
         .ifPresent(read -> versions.add(read.version()));
+  }
+
+  /** Returns the reads that count only if there is no other, so that they cannot hide one. */
+  private Stream<Long> listFallbackVersions(SQLExecutionUIData execution) {
+    String plan = execution.physicalPlanDescription();
+    // A SQL script collects each query in a root execution, unlike the query of CACHE TABLE.
+    boolean isScriptQuery =
+        SQL_CALL_SITE.matcher(execution.details()).lookingAt()
+            && execution.rootExecutionId() == execution.executionId()
+            && !WRITE_PLAN.matcher(plan).find();
+    return isScriptQuery ? table.listExecutionVersions(execution).stream() : Stream.empty();
   }
 
   /** A sink may run {@code action} on another thread, which has another root execution. */
