@@ -61,6 +61,10 @@ final class IndirectReads {
       Pattern.compile(
           "(?m)^[^A-Za-z\\n]*(AppendData|Overwrite\\w+|ReplaceData|Write\\w+|\\w+TableAsSelect|Execute)\\b");
 
+  /** Matches the text of a plan that exceeded spark.sql.maxPlanStringLength. */
+  private static final Pattern TRUNCATED_PLAN =
+      Pattern.compile("Truncated plan of | more characters");
+
   private static final Pattern COLLECTING_PLAN = Pattern.compile("BroadcastExchange|Subquery");
 
   /** In the call site of a stage that an exchange or a subquery started. */
@@ -276,7 +280,8 @@ final class IndirectReads {
             () ->
                 executions.stream()
                     .flatMap(
-                        execution -> listFallbackVersions(execution).max(Long::compare).stream())
+                        execution ->
+                            listFallbackVersions(execution, scans).max(Long::compare).stream())
                     .findFirst()
                     .map(version -> new PossibleRead(version, "")))
         .filter(
@@ -287,8 +292,17 @@ final class IndirectReads {
   }
 
   /** Returns the reads that count only if there is no other, so that they cannot hide one. */
-  private Stream<Long> listFallbackVersions(SQLExecutionUIData execution) {
+  private Stream<Long> listFallbackVersions(SQLExecutionUIData execution, StageScans scans) {
     String plan = execution.physicalPlanDescription();
+    if (COLLECT_ACTION.matcher(execution.details()).lookingAt()) {
+      return Stream.concat(
+          table.listInlineFileScanVersions(execution),
+          TRUNCATED_PLAN.matcher(plan).find()
+              ? listStages(execution)
+                  .flatMap(scans::listScanRddIds)
+                  .flatMap(rddId -> scans.findVersion(rddId).stream())
+              : Stream.empty());
+    }
     // A SQL script collects each query in a root execution, unlike the query of CACHE TABLE.
     boolean isScriptQuery =
         SQL_CALL_SITE.matcher(execution.details()).lookingAt()

@@ -41,6 +41,10 @@ record TableReads(TableIdentity identity, TableHead head) {
   private static final Pattern FILE_SCAN =
       Pattern.compile("Location: \\w+ \\[([^,\\]\\n]+)(?:, \\.\\.\\. (\\d+) entries)?");
 
+  /** FILE_SCAN for any spark.sql.ui.explainMode but "formatted". The path may be truncated. */
+  private static final Pattern INLINE_FILE_SCAN =
+      Pattern.compile("Location: \\w+\\(\\d+ paths\\)\\[([^,\\]\\n]+)");
+
   private static final Pattern DATA_PATH = Pattern.compile("/data(/|$)");
 
   /** Takes a relation of this table, which {@code VERSION AS OF} may have pinned. */
@@ -128,6 +132,14 @@ record TableReads(TableIdentity identity, TableHead head) {
                         getFileScanVersion(
                             scan, getLastCreatedVersion(execution.submissionTime()))))
         .toList();
+  }
+
+  Stream<Long> listInlineFileScanVersions(SQLExecutionUIData execution) {
+    return INLINE_FILE_SCAN
+        .matcher(execution.physicalPlanDescription())
+        .results()
+        .filter(scan -> isDataPath(scan.group(1)))
+        .map(scan -> getVersionAt(execution.submissionTime()));
   }
 
   /**
