@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.api.python.PythonBroadcast;
 import org.apache.spark.api.python.PythonEvalType;
@@ -507,6 +508,18 @@ final class ReusedJobIdTest {
       }
     }
     assertOnlyRetryIsSkipped(day -> spark.range(day).toDF());
+  }
+
+  /** Expected to fail: the digest omits the partition count of a DataFrame. */
+  @Test
+  void comparesThePartitionCountBeforeADataFrameFunction() {
+    MapPartitionsFunction<Long, Long> emitOneRow = ids -> List.of(1L).iterator();
+    IntFunction<Dataset<Row>> query =
+        partitionCount ->
+            spark.range(0, 12, 1, partitionCount).mapPartitions(emitOneRow, Encoders.LONG()).toDF();
+    appendRows(query.apply(3));
+    Throwable refusal = catchThrowable(() -> appendRows(query.apply(4)));
+    expectFailure(() -> assertThat(refusal).isNotNull());
   }
 
   @Test
