@@ -12,5 +12,5 @@ a possible read of the version that was then current, only for local rows withou
 Still open: a file scan whose path Spark has truncated, since stage graphs have no paths. Checkpoints, scripts, `foreach` and
 micro-batches under these settings were not tried.
 
-**Test.** `HiddenSelfReadTest.keepsAnotherThreadsAppendAfterACollectWithAPlanSetting`; expected to fail:
+**Test.** `FallbackSelfReadTest.keepsAnotherThreadsAppendAfterACollectWithAPlanSetting`; expected to fail:
 `keepsALaterAppendAfterAFileCollectWithATruncatedPlan`.

@@ -9,4 +9,4 @@
 **Fix.** A root execution with that call site and no write is a possible read, as is `SET VAR`. It counts only for local rows without any
 other read of the table, and conflicts only with another writer's commit. Cost: independent local rows then need `base-version`.
 
-**Test.** `HiddenSelfReadTest.keepsAnotherThreadsAppendAfterASqlScript`.
+**Test.** `FallbackSelfReadTest.keepsAnotherThreadsAppendAfterASqlScript`.
