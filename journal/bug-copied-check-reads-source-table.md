@@ -8,10 +8,11 @@
 that only 0.2.0 had written [before its rename](bug-stored-check-after-catalog-rename.md).
 
 **Fix.** The name is ambiguous, so `CheckBinder` refuses the job if a stored check reads neither `t` nor the table, but an input with a copied name or
-the name of the table's directory.
+the name of the table's directory. At first that refused every job of such a table that was never renamed, as another tester found. Now a new or
+changed check is accepted, and so is every check once a commit has recorded the table's name (`storedCheckReadsInputWithNameOfTableDirectory`).
 
 **Limits.** A check that also reads `t` is accepted: it has the form of an ordinary comparison of the result with an input, and a table named
-`gold_invoices` may well lie in a directory `invoices`. A `compact` runs no stored check, and replaces the copied names.
+`gold_invoices` may well lie in a directory `invoices`. A `compact` runs no stored check, and records the name.
 
 **Tests.** `CatalogCorrectionTest.refusesStoredCheckThatReadsInputInPlaceOfTable` failed without the fix in all three cases.
 `known-issues/stored_check_misses_unrecorded_name.py` is expected to fail for the first limit.

@@ -59,7 +59,7 @@ class UnknownOutcomeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resendOfCommittingJobIsRefusedAfterItsTableWasDropped(
+  void resendOfCommittingJobHasUnknownOutcomeAfterItsTableWasRenamed(
       boolean isTableRecreated, @TempDir Path directory) throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory);
         TestCatalog catalog = new TestCatalog(cluster.getWarehouse())) {
@@ -72,7 +72,7 @@ class UnknownOutcomeTest {
       catalog.fault = TestCatalog.NO_FAULT;
       TableIdentifier tableName = TableIdentifier.of("billing", "invoices");
       Schema schema = catalog.backend.loadTable(tableName).schema();
-      catalog.backend.dropTable(tableName, false);
+      catalog.backend.renameTable(tableName, TableIdentifier.of("billing", "renamed"));
       if (isTableRecreated) {
         catalog.backend.createTable(tableName, schema);
       }
@@ -80,7 +80,7 @@ class UnknownOutcomeTest {
       assertThatThrownBy(() -> cluster.createClient().runJob(submission, progress -> {}))
           .hasMessageContaining("is COMMITTING and belongs to an earlier table")
           .extracting(StagewriteException::getCodeOf)
-          .isEqualTo(ErrorCode.INVALID_INPUT);
+          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     }
   }
 

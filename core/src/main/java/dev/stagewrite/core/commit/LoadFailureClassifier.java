@@ -4,13 +4,10 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.core.table.TableHead;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,12 +42,12 @@ public record LoadFailureClassifier(Environment environment, Location tableLocat
       if (state == null || !isOwnState.test(state)) {
         return false;
       }
-      boolean isCommitting = state.status() == JobState.Status.COMMITTING;
-      mayBePublished = isCommitting || state.status() == JobState.Status.COMMITTED;
-      if (mayBePublished) {
-        // With a readable head, a repetition can resolve only an intent of the same table.
-        Optional<TableHead> head = table.findHead();
-        return isCommitting && StateReconciler.belongsToTable(state, head);
+      boolean isCommitted = state.status() == JobState.Status.COMMITTED;
+      mayBePublished = isCommitted || state.status() == JobState.Status.COMMITTING;
+      if (isCommitted) {
+        // With a readable head, the failure has another cause, such as a replaced table.
+        table.findHead();
+        return false;
       }
     } catch (RuntimeException e) {
       LOGGER.debug(

@@ -74,14 +74,15 @@ public final class StoredChecks {
   /**
    * Returns whether a stored check may use {@code name} for its table without a record of that: it
    * is the name of the table's directory, which a rename in a catalog keeps, or of a table whose
-   * properties another engine copied.
+   * properties another engine copied. That ends with the first commit that records a name.
    */
   public static boolean isPossibleFormerName(TableMetadata metadata, String name) {
-    return Stream.concat(
-            Stream.of(DIRECTORY_SUFFIX.matcher(metadata.location()).replaceFirst("")),
-            JobProperties.decodeStatePaths(metadata).stream())
-        .map(StoredChecks::getLastSegment)
-        .anyMatch(name::equalsIgnoreCase);
+    return JobProperties.listStatePaths(metadata).isEmpty()
+        && Stream.concat(
+                Stream.of(DIRECTORY_SUFFIX.matcher(metadata.location()).replaceFirst("")),
+                JobProperties.decodeStatePaths(metadata).stream())
+            .map(StoredChecks::getLastSegment)
+            .anyMatch(name::equalsIgnoreCase);
   }
 
   private static String getLastSegment(String path) {

@@ -70,8 +70,9 @@ public final class CheckBinder {
                 engine,
                 statement.withSql(EngineGuards.rewriteSql(engine, statement.sql(), schemas)),
                 schemas);
-        if (isStored && head.isPresent()) {
-          refuseAmbiguousInput(head.get(), query.getScannedInputs(), visibleInputs.keySet());
+        if (isInherited) {
+          refuseAmbiguousInput(
+              head.orElseThrow(), query.getScannedInputs(), visibleInputs.keySet());
         }
         query
             .findColumnsRead()

@@ -281,6 +281,28 @@ class CatalogCorrectionTest {
     }
   }
 
+  @Test
+  void storedCheckReadsInputWithNameOfTableDirectory() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      createTable(catalog)
+          .updateLocation()
+          .setLocation(Location.of(directory.resolve("gold/rows")).toString())
+          .commit();
+      Location input = Location.of(directory.resolve("input"));
+      runCheckedJob(
+          QueryRequest.of("input", input, "SELECT 1::BIGINT AS id, 5::BIGINT AS amount", Map.of()));
+      Function<String, QueryRequest> requests =
+          jobId -> QueryRequest.of(jobId, LOCATION, "FROM rows", Map.of("rows", List.of(input)));
+
+      runCheckedJob(
+          requests
+              .apply("first")
+              .withProperties(Map.of("stagewrite.check.positive", "FROM rows WHERE amount < 0")));
+
+      assertThat(runCheckedJob(requests.apply("second")).rowCount()).isEqualTo(1);
+    }
+  }
+
   private CommitResult runCheckedJob(QueryRequest request) {
     Job job = requireNonNull(new QueryPlanner(environment).openJob(request).job());
     try (BatchRunner runner = new BatchRunner(job, directory.resolve("scratch"))) {
