@@ -1,6 +1,6 @@
 """A last row is refused as a total if it is the sum of the rows not rated Average.
 
-A report with weighted averages has the same bytes. Control: that rating reads Fair.
+Control: that rating reads Fair.
 """
 
 from support.commands import run_command
@@ -10,8 +10,8 @@ RATING = "Fair" if IS_CONTROL else "Average"
 
 path = directory / "survey.csv"
 path.write_text(
-    f"name,rating,visits\nAnn,Good,2\nBob,{RATING},4\nCy,{RATING},3\n"
-    f"Di,Poor,6\nEd,{RATING},5\nFlo,,8\n"
+    f"name,rating,visits\nAnn,Good,2\nBob,{RATING},4\nCy,{RATING},7\n"
+    f"Di,Poor,1\nEd,{RATING},5\nFlo,,3\n"
 )
 outcome = run_command(
     *("run", "--table", directory / "table"),

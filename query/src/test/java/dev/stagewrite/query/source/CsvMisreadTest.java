@@ -229,12 +229,19 @@ class CsvMisreadTest extends InputTestBase {
   }
 
   @Test
-  void readsUnratedRowThatIsTheSumWithoutAverageRatings() {
-    assertThat(
-            readRows(
-                "k,rating,v\nAnn,Good,2\nBob,Average,4\nCy,Average,7\nDi,Poor,1\nEd,Average,5\nFlo,,3"))
-        .hasSize(6);
-    assertThat(readRows("k,rating,v\na,Good,2\nb,Average,9\nc,Poor,5\nd,,7")).hasSize(4);
+  void refusesTotalBelowAverageRowsThatHoldGroupSums() {
+    String text =
+        """
+        region,carrier,shipments,transit_days
+        North,DHL,140,2.0
+        North,UPS,60,4.0
+        North,Average,200,2.6
+        South,DHL,280,3.0
+        South,UPS,290,5.0
+        South,Average,570,4.0
+        Company,,770,3.6
+        """;
+    assertInvalid(() -> readRows(text), "total of column 'shipments'");
   }
 
   @Test

@@ -72,9 +72,6 @@ final class CsvTotalDetector {
   /** Also omits unconfirmed averages, which may be those of groups. */
   private Sum totalWithoutAverages = Sum.EMPTY;
 
-  /** The largest magnitude of those averages, less half a unit of its last digit. */
-  private BigDecimal maximumAverage = BigDecimal.ZERO;
-
   /** The sum without any row that has the name of a statistic, confirmed or not. */
   private Sum totalWithoutStatisticWords = Sum.EMPTY;
 
@@ -190,14 +187,10 @@ final class CsvTotalDetector {
     int emptyCellCount = row.countEmptyCells();
     boolean isGenericKey = GENERIC_KEY_PATTERN.matcher(row.cells().get(0)).matches();
     boolean lacksKey = emptyCellCount > maximumEmptyCellCount || (isGenericKey && !hasGenericKey);
-    // An average cannot exceed every amount. It is then a rating, which a data row may omit.
-    boolean mayBeUnrated =
-        !isGenericKey && maximumAverage.compareTo(totalWithoutAverages.maximum()) > 0;
     if (isUnlabelledTotal(total, amount, lacksKey)
         || isUnlabelledTotal(totalAfterFirst, amount, lacksKey)
         || isUnlabelledTotal(totalWithoutStatistics, amount, lacksKey)
-        || (!mayBeAverage
-            && isUnlabelledTotal(totalWithoutAverages, amount, lacksKey && !mayBeUnrated))
+        || (!mayBeAverage && isUnlabelledTotal(totalWithoutAverages, amount, lacksKey))
         || (lacksKey
             && kind == RowKind.DATA
             && totalsBeforeStatistics.stream()
@@ -212,9 +205,6 @@ final class CsvTotalDetector {
     }
     if (!isStatistic && !mayBeAverage) {
       totalWithoutAverages = totalWithoutAverages.addAmount(amount);
-    } else if (!isStatistic) {
-      maximumAverage =
-          maximumAverage.max(amount.abs().subtract(amount.ulp().divide(BigDecimal.valueOf(2))));
     }
     trackGroupTotal(row, amount, namedStatistics, lacksKey || isLabelled);
     hasGenericKey |= isGenericKey;
