@@ -1,8 +1,10 @@
 package dev.stagewrite.query.source.csv;
 
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -26,27 +28,39 @@ final class CsvGroupStatistics {
     DEVIATION("std|stdev|stddev"),
     MEDIAN("median");
 
-    private static final Pattern ANY_PATTERN =
-        compileWords(
-            Stream.of(values()).map(value -> value.words).collect(Collectors.joining("|")));
+    private static final Map<String, Statistic> STATISTICS_BY_WORD =
+        Stream.of(values())
+            .flatMap(
+                value -> Stream.of(value.words.split("\\|")).map(word -> Map.entry(word, value)))
+            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
     private final String words;
-    private final Pattern pattern;
 
     Statistic(String words) {
       this.words = words;
-      pattern = compileWords(words);
     }
 
-    private static Pattern compileWords(String words) {
-      return Pattern.compile("(?iu)(?<!\\p{L})(?=\\p{L})(" + words + ")(?!\\p{L})");
-    }
-
+    /** Looks up each run of letters, ignoring case. Regular expressions are too slow per row. */
     static List<Statistic> listNamedStatistics(CsvRow row) {
-      String text = String.join(",", row.cells());
-      return ANY_PATTERN.matcher(text).find()
-          ? Stream.of(values()).filter(value -> value.pattern.matcher(text).find()).toList()
-          : List.of();
+      Set<Statistic> statistics = EnumSet.noneOf(Statistic.class);
+      StringBuilder word = new StringBuilder();
+      for (String cell : row.cells()) {
+        int index = 0;
+        while (index <= cell.length()) {
+          int codePoint = index < cell.length() ? cell.codePointAt(index) : ' ';
+          index += Character.charCount(codePoint);
+          if (Character.isLetter(codePoint)) {
+            word.appendCodePoint(Character.toLowerCase(Character.toUpperCase(codePoint)));
+          } else if (!word.isEmpty()) {
+            Statistic statistic = STATISTICS_BY_WORD.get(word.toString());
+            if (statistic != null) {
+              statistics.add(statistic);
+            }
+            word.setLength(0);
+          }
+        }
+      }
+      return List.copyOf(statistics);
     }
 
     private boolean matchesAmount(CsvStatistics rows, BigDecimal amount) {
