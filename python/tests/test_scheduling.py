@@ -264,6 +264,21 @@ def test_refuses_second_append_of_try(client, tmp_path, should_republish, row_co
     assert list_row_counts(client, table) == [1]
 
 
+def test_try_overwrites_table_concurrently(cluster, client, tmp_path):
+    table = f"file://{tmp_path}/days"
+    client.run_job(Query(table=table, sql="SELECT 0 AS id"), "base")
+    attempt = start_try(replace(INITIAL, is_first_try=True))
+
+    def overwrite_day(day):
+        location = f"file://{tmp_path}{'/' * day}days"
+        query = Query(table=location, sql=f"SELECT {day} AS id", where=f"id = {day}")
+        publish_task(client, query, attempt, None)
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(overwrite_day, (1, 2, 3)))
+    assert cluster.read_rows(table) == [[0], [1], [2], [3]]
+
+
 def test_try_appends_to_two_tables(client, table):
     tables = (table, f"{table}_audit")
     for attempt in map(start_try, (INITIAL, CLEARED)):

@@ -33,6 +33,8 @@ _ROW_INDEPENDENT_OPTIONS = frozenset(
         "target-file-size",
     }
 )
+# The writes of a try to one table share their job ids. Keyed by the first of them.
+_WRITE_LOCKS: dict[JobKey, threading.Lock] = {}
 
 
 @dataclass(frozen=True)
@@ -105,7 +107,19 @@ def is_idempotent(query: Query) -> bool:
 def publish_task(
     client: Client, query: Query, attempt: TaskAttempt, should_republish: bool | None
 ) -> JobProgress:
-    """Publish `query`. By default, a clear repeats only an idempotent query."""
+    """Publish `query`. By default, a clear repeats only an idempotent query.
+
+    Concurrent writes of one task to one table run sequentially.
+    """
+    # The cluster normalizes the table's location.
+    key = client.get_progress(query.table, attempt.format_job_id(0)).key
+    with _WRITE_LOCKS.setdefault(key, threading.Lock()):
+        return _publish_write(client, query, attempt, should_republish)
+
+
+def _publish_write(
+    client: Client, query: Query, attempt: TaskAttempt, should_republish: bool | None
+) -> JobProgress:
     if should_republish is None:
         # Only the cluster recognizes the table under another name.
         should_republish = is_idempotent(query) and not (
@@ -117,7 +131,6 @@ def publish_task(
     progress = publish_query(client, query, attempt)
     if progress.phase != "COMMITTED" or attempt.reported_jobs is None:
         return progress
-    # The append precedes the count, so of two threads at least one counts the other.
     attempt.reported_jobs.append(progress.key)
     if attempt.reported_jobs.count(progress.key) > 1 and not (
         should_republish and _is_repeatable(client, query)
