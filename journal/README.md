@@ -554,6 +554,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [hung-catalog-blocks-other-jobs](bug-hung-catalog-blocks-other-jobs.md) | A hung catalog blocked the planning of other jobs |
 | [vended-keys-outlive-table](bug-vended-keys-outlive-table.md) | Expired vended credentials stayed in use at a location that their table had left |
 | [vended-reader-keys-block-writes](bug-vended-reader-keys-block-writes.md) | A catalog's read-only credentials block writes to the same table by path |
+| [airflow-concurrent-overwrites](bug-airflow-concurrent-overwrites.md) | Concurrent overwrites of one table failed an Airflow task |
+| [spark-dataframe-partition-count](bug-spark-dataframe-partition-count.md) | Spark skips a write that differs only in the partition count before `mapInArrow` |
+| [spark-plan-text-settings](bug-spark-plan-text-settings.md) | Two Spark settings hid a `collect()` of the written table |
+| [spark-sql-script-read](bug-spark-sql-script-read.md) | A Spark overwrite from a SQL script lost an append |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

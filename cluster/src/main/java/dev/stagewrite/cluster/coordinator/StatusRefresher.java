@@ -28,6 +28,9 @@ final class StatusRefresher {
   private final Environment environment;
   private final Map<Location, Long> readStartNanosByTable = new ConcurrentHashMap<>();
 
+  /** The last outcome that was read for each job, by the progress with which it ended. */
+  private final Map<JobProgress, Optional<JobProgress>> lastOutcomes = new ConcurrentHashMap<>();
+
   StatusRefresher(Environment environment) {
     this.environment = environment;
   }
@@ -52,11 +55,15 @@ final class StatusRefresher {
             task -> THREAD_FACTORY.newThread(task).start())
         .completeOnTimeout(null, TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
         .join();
+    lastOutcomes.keySet().retainAll(statuses.stream().map(JobStatus::progress).toList());
     return statuses.stream()
         .flatMap(
             status ->
                 refreshed
-                    .getOrDefault(status.progress().key(), Optional.of(status.progress()))
+                    .getOrDefault(
+                        status.progress().key(),
+                        lastOutcomes.getOrDefault(
+                            status.progress(), Optional.of(status.progress())))
                     .map(
                         progress ->
                             new JobStatus(progress, status.schedule(), status.elapsedMillis()))
@@ -73,7 +80,11 @@ final class StatusRefresher {
       return Map.of();
     }
     try {
-      return new OutcomeReader(environment).refreshTable(jobs);
+      Map<JobKey, Optional<JobProgress>> outcomes =
+          new OutcomeReader(environment).refreshTable(jobs);
+      jobs.forEach(
+          job -> lastOutcomes.compute(job, (key, last) -> outcomes.getOrDefault(job.key(), last)));
+      return outcomes;
     } finally {
       readStartNanosByTable.remove(table, startNanos);
     }

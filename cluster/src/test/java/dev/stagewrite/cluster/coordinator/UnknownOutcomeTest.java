@@ -13,9 +13,11 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.query.QueryRequest;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
@@ -24,13 +26,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UnknownOutcomeTest {
-  private final JobSubmission submission =
-      JobSubmission.of(
-          QueryRequest.of(
-              "job",
-              Location.parse("iceberg://lake/billing/invoices"),
-              "SELECT 1 AS id",
-              Map.of()));
+  private final JobSubmission submission = createSubmission("job");
+
+  private static JobSubmission createSubmission(String jobId) {
+    return JobSubmission.of(
+        QueryRequest.of(
+            jobId, Location.parse("iceberg://lake/billing/invoices"), "SELECT 1 AS id", Map.of()));
+  }
 
   private void assertUnknownOutcome(ClusterFixture cluster) {
     assertThatThrownBy(() -> cluster.createClient().runJob(submission, progress -> {}))
@@ -119,6 +121,14 @@ class UnknownOutcomeTest {
       Coordinator coordinator = cluster.startCoordinator();
       cluster.startWorker(1);
       cluster.createClient().runJob(submission, progress -> {});
+      TableIdentifier tableName = TableIdentifier.of("billing", "invoices");
+      long firstSnapshotId = catalog.backend.loadTable(tableName).currentSnapshot().snapshotId();
+      cluster.createClient().runJob(createSubmission("second"), progress -> {});
+      catalog.backend.loadTable(tableName).manageSnapshots().rollbackTo(firstSnapshotId).commit();
+      Supplier<List<JobProgress.Phase>> phaseReader =
+          () ->
+              coordinator.readStatus().jobs().stream().map(job -> job.progress().phase()).toList();
+      assertThat(phaseReader.get()).contains(JobProgress.Phase.ROLLED_BACK);
       CompletableFuture<Boolean> recovery = new CompletableFuture<>();
       catalog.fault =
           (request, handler) -> {
@@ -128,12 +138,9 @@ class UnknownOutcomeTest {
       try {
         // The second call finds the first one's request still running.
         for (int callIndex = 0; callIndex < 2; callIndex++) {
-          assertThat(
-                  CompletableFuture.supplyAsync(coordinator::readStatus)
-                      .get(30, TimeUnit.SECONDS)
-                      .jobs())
-              .extracting(job -> job.progress().phase())
-              .containsExactly(JobProgress.Phase.COMMITTED);
+          assertThat(CompletableFuture.supplyAsync(phaseReader).get(30, TimeUnit.SECONDS))
+              .containsExactlyInAnyOrder(
+                  JobProgress.Phase.COMMITTED, JobProgress.Phase.ROLLED_BACK);
         }
       } finally {
         recovery.complete(true);

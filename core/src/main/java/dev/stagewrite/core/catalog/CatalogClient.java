@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
@@ -86,7 +87,8 @@ public final class CatalogClient {
   private final String name;
   private final Map<String, String> properties;
   private @Nullable Connection connection;
-  private volatile @Nullable RESTException lastConnectionTimeout;
+  private final AtomicInteger connectionTimeoutCount = new AtomicInteger();
+  private @Nullable RESTException lastConnectionTimeout;
 
   /** Shared by successive connections, so that replacing one ends no request. */
   private @Nullable RESTClient httpClient;
@@ -320,12 +322,16 @@ public final class CatalogClient {
         : ErrorCode.FAILURE;
   }
 
-  /** Threads that waited for an attempt share its timeout, or each would repeat it in turn. */
+  /**
+   * A thread that waited through two timeouts shares the second, or each would repeat it in turn.
+   */
   private Connection openConnection() {
-    RESTException earlierTimeout = lastConnectionTimeout;
+    int earlierCount = connectionTimeoutCount.get();
     synchronized (this) {
       RESTException timeout = lastConnectionTimeout;
-      if (connection == null && timeout != null && !timeout.equals(earlierTimeout)) {
+      if (connection == null
+          && timeout != null
+          && connectionTimeoutCount.get() - earlierCount >= 2) {
         throw timeout;
       }
       try {
@@ -333,6 +339,7 @@ public final class CatalogClient {
       } catch (RESTException e) {
         if (e.getCause() instanceof SocketTimeoutException) {
           lastConnectionTimeout = e;
+          connectionTimeoutCount.incrementAndGet();
         }
         throw e;
       }

@@ -153,7 +153,8 @@ class CatalogOutageTest {
                 causes.add(failure.getCause());
               });
 
-      assertThat(causes).hasSizeLessThan(threadCount / 2);
+      // One lost request must not fail the threads that waited for it.
+      assertThat(causes).hasSizeBetween(2, 3);
     }
   }
 
