@@ -15,6 +15,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.StoredObject;
+import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.MetadataChecksum;
 import dev.stagewrite.core.table.Table;
@@ -133,22 +134,40 @@ public final class TableCatalog {
     // A listing can omit a state that is rewritten during the wait. Its job has a plan or a
     // snapshot, and the head is read first because expiry can remove that snapshot.
     Set<String> candidateIds = new TreeSet<>();
-    table.findHead().stream()
+    Optional<TableHead> currentHead = table.findHead();
+    currentHead.stream()
         .flatMap(head -> head.metadata().snapshots().stream())
         .flatMap(snapshot -> Stream.ofNullable(snapshot.summary()))
         .flatMap(summary -> Stream.ofNullable(summary.get(TableHead.JOB_ID_PROPERTY)))
         .forEach(candidateIds::add);
     environment.sleeper().sleep(table.getStore().getListingStaleness(table.getLayout().root()));
-    table
-        .getStore()
-        .forEachPage(
-            table.getLayout().getJobsPrefix(),
-            ObjectStore.Depth.CHILDREN,
-            page -> page.prefixes().forEach(prefix -> candidateIds.add(prefix.getName())));
+    addChildNames(table, table.getLayout().getJobsPrefix(), candidateIds);
     Set<String> jobIds = new JobInspector(table).listJobIds();
     candidateIds.removeAll(jobIds);
     jobIds.addAll(JobStateMachine.findStates(table, candidateIds).keySet());
+    if (currentHead.isPresent() && table.getPointer() instanceof CatalogPointer catalog) {
+      // A job's state stays below the name that the table had when the job was opened.
+      TableHead head = currentHead.get();
+      for (TableLayout layout : catalog.listOtherLayouts(head)) {
+        addChildNames(table, layout.getStatesPrefix(), candidateIds);
+      }
+      candidateIds.stream()
+          .filter(jobId -> jobId.startsWith(jobIdPrefix) && TableLayout.isJobId(jobId))
+          .filter(
+              jobId ->
+                  new JobStateMachine(table, jobId).findOutcomeUnderOtherName(head).isPresent())
+          .forEach(jobIds::add);
+    }
     return jobIds.stream().filter(jobId -> jobId.startsWith(jobIdPrefix)).toList();
+  }
+
+  private static void addChildNames(Table table, Location parent, Set<String> names) {
+    table
+        .getStore()
+        .forEachPage(
+            parent,
+            ObjectStore.Depth.CHILDREN,
+            page -> page.prefixes().forEach(prefix -> names.add(prefix.getName())));
   }
 
   private Optional<Location> findLocation(List<String> namespace) {
