@@ -17,11 +17,7 @@ The record has the cluster's table location, so another spelling is recognized. 
 **Cost.** A task cannot append to one table twice. With default options, release 0.2.0 could not either.
 A task that executes its committed append again within one try now fails; release 0.2.0 skipped it.
 
-**Open.** The record is in the memory of one try. If a retry omits the committed item, and its first operator has the same query with other rows in the staging file,
-it writes nothing and logs a warning. So does an operator in another process. That equals the clear of an append whose input has changed, which must write nothing.
-`test_retry_appends_next_item_with_same_query` is its expected failure.
-If a task is split into tasks with new ids and the same query, and an old run is cleared, each counts as the renamed task and writes nothing
-(`test_split_task_appends_next_item_with_same_query`). Keeping the old id for the first of them avoids that.
+**Limit.** The record is in the memory of one try. Another try, process or task [compares the input files](bug-airflow-modified-input-file.md).
 
 **Test.** `test_job_id_omits_task_id_of_nested_operator` fails with the first fix. `test_refuses_second_append_of_try` and `test_try_overwrites_table_several_times` fail without the record.
 `test_refuses_second_append_of_one_task` replaces the first fix's test, which expected three appends.

@@ -296,13 +296,63 @@ def test_try_overwrites_table_several_times(client, table):
     assert list_row_counts(client, table) == [1, 2, 1, 2]
 
 
-@expect_failure("It equals a clear of the first append after its input has changed")
-def test_retry_appends_next_item_with_same_query(client, table, tmp_path):
-    for item in (1, 20):
+@pytest.mark.parametrize(
+    ("first_item", "next_item"),
+    [
+        (1, 20),
+        (1, 2),
+        pytest.param("a" * 5000, "b" * 5001, id="large"),
+        pytest.param(
+            "a" * 5000,
+            "b" * 5000,
+            id="large-with-equal-size",
+            marks=expect_failure("The file has no content digest"),
+        ),
+    ],
+)
+def test_retry_refuses_next_item_with_same_query(
+    client, table, tmp_path, first_item, next_item
+):
+    assert not is_item_refused(client, table, tmp_path, first_item, INITIAL)
+    assert is_item_refused(client, table, tmp_path, next_item, INITIAL)
+    assert list_row_counts(client, table) == [1]
+
+
+def is_item_refused(client, table, directory, item, attempt):
+    try:
         publish_task(
-            client, stage_item(table, tmp_path, item), start_try(INITIAL), None
+            client, stage_item(table, directory, item), start_try(attempt), None
         )
-    assert list_row_counts(client, table) == [1, 2]
+    except stagewrite.InvalidInputError as error:
+        if "other content" not in str(error):
+            raise
+        return True
+    return False
+
+
+@pytest.mark.parametrize("change", ["rewrite", "add", "delete"])
+def test_reports_append_if_no_file_has_other_content(client, table, tmp_path, change):
+    query = stage_item(table, tmp_path, "a" * 5000).model_copy(
+        update={"inputs": {"staged": f"file://{tmp_path}"}}
+    )
+    publish_task(client, query, start_try(INITIAL), None)
+    file = tmp_path / "staged.csv"
+    if change == "delete":
+        file.unlink()
+    else:
+        target = file if change == "rewrite" else tmp_path / "added.csv"
+        target.write_text(file.read_text())
+    for attempt in map(start_try, (INITIAL, rename_task(INITIAL))):
+        assert publish_task(client, query, attempt, None).is_already_committed
+    assert list_row_counts(client, table) == [1]
+
+
+def test_clear_reports_append_whose_input_file_was_modified(client, table, tmp_path):
+    for item, attempt in enumerate(
+        (INITIAL, CLEARED, replace(INITIAL, is_first_try=True))
+    ):
+        assert not is_item_refused(client, table, tmp_path, item, attempt)
+    assert list_row_counts(client, table) == [1]
 
 
 def rename_task(attempt):
@@ -320,14 +370,13 @@ def test_clear_of_renamed_task_appends_nothing(client, table, map_index):
     assert progress.is_already_committed
 
 
-@expect_failure("Each new task may be the removed task under another name")
-def test_split_task_appends_next_item_with_same_query(client, table, tmp_path):
+def test_split_task_refuses_next_item_with_same_query(client, table, tmp_path):
     publish_task(client, stage_item(table, tmp_path, 1), start_try(INITIAL), None)
     for item in (1, 20):
         task_key = ("nightly", f"load_{item}", TASK_KEY[2])
-        attempt = start_try(replace(rename_task(INITIAL), task_key=task_key))
-        publish_task(client, stage_item(table, tmp_path, item), attempt, None)
-    assert list_row_counts(client, table) == [1, 2]
+        attempt = replace(rename_task(INITIAL), task_key=task_key, is_first_try=True)
+        assert is_item_refused(client, table, tmp_path, item, attempt) == (item == 20)
+    assert list_row_counts(client, table) == [1]
 
 
 def test_refuses_shifted_map_index_of_renamed_task(client, table):

@@ -89,6 +89,7 @@ class JobComparison(_Response):
     has_same_options: bool
     has_same_inputs: bool
     different_options: list[str] | None = None
+    has_modified_input_file: bool = False
 
 
 class JobList(_Response):

@@ -231,7 +231,7 @@ def publish_once(client: Client, query: Query, attempt: TaskAttempt) -> JobProgr
         if map_index == attempt.map_index and _has_published_rows(
             client, query, other_id, has_common_sql=False
         ):
-            return _report_commit(client, query, attempt, other_id)
+            return _report_commit(client, query, attempt, other_id, is_own_job=False)
     progress = _stage_job(client, query, job_id)
     if progress.phase == "STAGED":
         # This job is stored, so of two concurrent indexes at least one lists the other.
@@ -334,11 +334,19 @@ def _commit_job(
 
 
 def _report_commit(
-    client: Client, query: Query, attempt: TaskAttempt, job_id: str
+    client: Client,
+    query: Query,
+    attempt: TaskAttempt,
+    job_id: str,
+    *,
+    is_own_job: bool = True,
 ) -> JobProgress:
-    """Return the outcome of a committed job, which must have the options of `query`."""
+    """Return the outcome of a committed job, which must have the options of `query`.
+
+    Only a clear or a recreated run of the job's own task accepts a modified input file.
+    """
     try:
-        return client.run_job(query, job_id, show_progress=False)
+        progress = client.run_job(query, job_id, show_progress=False)
     except InvalidInputError as error:
         key = client.get_progress(query.table, job_id).key
         if attempt.has_reported_job(key):
@@ -347,6 +355,17 @@ def _report_commit(
             f"An earlier try published job {job_id!r}, and this try cannot repeat it: "
             f"{error}. To publish this query, roll that version back and clear the task"
         ) from error
+    if attempt.has_reported_job(progress.key):
+        raise _create_second_write_error(progress.key)
+    is_rerun = is_own_job and (attempt.is_first_after_clear or attempt.is_first_try)
+    if not is_rerun and client.compare_job(query, job_id).has_modified_input_file:
+        raise InvalidInputError(
+            f"Job {job_id!r} has published this query, but an input file now has other "
+            "content, which was not published. If it has additional rows, write them "
+            "in a new task from another file name. If it corrects that job's rows, roll "
+            "the job back and clear the task. Otherwise mark the task as successful"
+        )
+    return progress
 
 
 def _check_other_map_indexes(

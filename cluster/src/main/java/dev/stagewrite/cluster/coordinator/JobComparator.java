@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a scheduler tell a repetition of a job from a new write. It writes nothing. */
@@ -32,16 +33,26 @@ final class JobComparator {
             .map(JobStateMachine.Observation::state)
             .orElse(null);
     if (state == null) {
-      return new JobComparison(null, false, false, null);
+      return new JobComparison(null, false, false, null, false);
     }
     boolean hasSameOptions = JobEntry.of(JobSubmission.of(request), 0).hasOptionsOf(state);
+    boolean hasSameInputs =
+        hasSameOptions
+            && state.status() != JobState.Status.ABORTED
+            && testJob(
+                table,
+                request,
+                state,
+                job -> InputInventory.checkInputs(job, request.inputs()).isEmpty());
     return new JobComparison(
         state.status(),
         hasSameOptions,
+        hasSameInputs,
+        hasSameOptions ? null : listDifferentOptions(table, request, state),
         hasSameOptions
-            && state.status() != JobState.Status.ABORTED
-            && hasSameInputs(table, request, state),
-        hasSameOptions ? null : listDifferentOptions(table, request, state));
+            && !hasSameInputs
+            && state.status() == JobState.Status.COMMITTED
+            && testJob(table, request, state, InputInventory::hasModifiedFile));
   }
 
   private static @Nullable List<String> listDifferentOptions(
@@ -83,10 +94,10 @@ final class JobComparator {
     }
   }
 
-  private static boolean hasSameInputs(Table table, QueryRequest request, JobState state) {
+  private static boolean testJob(
+      Table table, QueryRequest request, JobState state, Predicate<Job> predicate) {
     try {
-      return InputInventory.checkInputs(Job.load(table, request.jobId(), state), request.inputs())
-          .isEmpty();
+      return predicate.test(Job.load(table, request.jobId(), state));
     } catch (StagewriteException e) {
       if (e.getCode().isRetryable()) {
         throw e;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,37 @@ public record InputInventory(Map<String, Entry> inputs) {
               checkFiles(job, name, pinned.files(), Set.copyOf(listedFiles));
             });
     return warnings;
+  }
+
+  /**
+   * Returns whether a file that {@code job} pinned exists with another size or content digest. A
+   * deleted file does not count.
+   */
+  public static boolean hasModifiedFile(Job job) {
+    Environment environment = job.getTable().getEnvironment();
+    AtomicBoolean isModified = new AtomicBoolean();
+    environment
+        .parallelism()
+        .forEach(
+            find(job).stream()
+                .flatMap(inventory -> inventory.inputs().values().stream())
+                .flatMap(entry -> entry.files().stream())
+                .toList(),
+            pinned -> {
+              Optional<ObjectInfo> current = environment.store().headObject(pinned.location());
+              if (current.isPresent() && hasDifferentContent(pinned, current.get())) {
+                isModified.set(true);
+              }
+            });
+    return isModified.get();
+  }
+
+  private static boolean hasDifferentContent(ObjectInfo pinned, ObjectInfo current) {
+    // The ETag of a multipart upload or a large local file has a hyphen, and can differ for equal
+    // content.
+    boolean hasDigests = !pinned.etag().contains("-") && !current.etag().contains("-");
+    return pinned.sizeBytes() != current.sizeBytes()
+        || (hasDigests && !pinned.etag().equals(current.etag()));
   }
 
   /** Resolves {@code version} as a new plan would, because a tag or branch can move. */
