@@ -83,7 +83,7 @@ final class QueryRerun {
       String sql =
           EngineGuards.rewriteSql(
               engine, SubqueryCastGuard.rewriteSql(engine, plan.sql(), schemas), schemas);
-      sql = InputOrderGuard.rewriteSql(engine, sql, Map.of(), /* inlinesCtes= */ false);
+      sql = InputOrderGuard.rewriteSql(engine, sql, schemas, /* inlinesCtes= */ false);
       Set<String> optimizers = new HashSet<>(REQUIRED_OPTIMIZERS);
       engine.enableOnlyOptimizers(optimizers);
       if (PlanJson.explainSql(engine, sql).findValuesAsText("name").contains("BLOCKWISE_NL_JOIN")) {

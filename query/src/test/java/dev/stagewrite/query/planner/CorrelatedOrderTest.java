@@ -3,6 +3,8 @@ package dev.stagewrite.query.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.inspect.TableVerifier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +136,21 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
         "UTC",
         "SELECT DISTINCT (SELECT price FROM t WHERE k = o.k " + clause + ") AS price FROM t o",
         expected);
+  }
+
+  @Test
+  void rerunOfCorrelatedLimitFollowsInputOrder() {
+    fixture.addFile("items", "0.parquet", "SELECT range AS id, range // 4 AS k FROM range(300)");
+    QueryRequest request =
+        fixture.createRequest(
+            "SELECT (SELECT id FROM items WHERE k = o.k LIMIT 1) AS id FROM items o");
+    publishRows(request);
+
+    assertThat(
+            new TableVerifier(fixture.getEnvironment())
+                .verifyTable(request.table(), null, true)
+                .problems())
+        .isEmpty();
   }
 
   @Test
