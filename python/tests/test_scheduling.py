@@ -301,10 +301,10 @@ def test_try_overwrites_table_several_times(client, table):
     [
         (1, 20),
         (1, 2),
-        pytest.param("a" * 5000, "b" * 5001, id="large"),
+        pytest.param("1\n" * 2500 + "1", "2\n" * 2501 + "2", id="large"),
         pytest.param(
-            "a" * 5000,
-            "b" * 5000,
+            "1\n" * 2500 + "1",
+            "2\n" * 2500 + "2",
             id="large-with-equal-size",
             marks=expect_failure("The file has no content digest"),
         ),
@@ -315,7 +315,7 @@ def test_retry_refuses_next_item_with_same_query(
 ):
     assert not is_item_refused(client, table, tmp_path, first_item, INITIAL)
     assert is_item_refused(client, table, tmp_path, next_item, INITIAL)
-    assert list_row_counts(client, table) == [1]
+    assert list_row_counts(client, table) == [len(str(first_item).splitlines())]
 
 
 def is_item_refused(client, table, directory, item, attempt):
@@ -332,7 +332,7 @@ def is_item_refused(client, table, directory, item, attempt):
 
 @pytest.mark.parametrize("change", ["rewrite", "add", "delete"])
 def test_reports_append_if_no_file_has_other_content(client, table, tmp_path, change):
-    query = stage_item(table, tmp_path, "a" * 5000).model_copy(
+    query = stage_item(table, tmp_path, "1\n" * 2500 + "1").model_copy(
         update={"inputs": {"staged": f"file://{tmp_path}"}}
     )
     publish_task(client, query, start_try(INITIAL), None)
@@ -344,7 +344,7 @@ def test_reports_append_if_no_file_has_other_content(client, table, tmp_path, ch
         target.write_text(file.read_text())
     for attempt in map(start_try, (INITIAL, rename_task(INITIAL))):
         assert publish_task(client, query, attempt, None).is_already_committed
-    assert list_row_counts(client, table) == [1]
+    assert list_row_counts(client, table) == [2501]
 
 
 def test_clear_reports_append_whose_input_file_was_modified(client, table, tmp_path):
