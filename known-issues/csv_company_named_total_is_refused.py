@@ -1,5 +1,6 @@
-"""Invoices are refused if the only row of a carrier named Total holds a small sum.
+"""Invoices are refused if a carrier named Total repeats the one amount above it.
 
+The row is in the middle of the file, and its "sum" has one addend of one digit.
 Control: the carrier has another name.
 """
 
@@ -10,8 +11,9 @@ CARRIER = "Quality Logistics" if IS_CONTROL else "Total Quality Logistics"
 
 path = directory / "invoices.csv"
 path.write_text(
-    "invoice,carrier,pieces,amount\nA1,DHL,1,598.56\nA2,DHL,4,1261.74\n"
-    f"A3,{CARRIER},5,218.18\nA4,UPS,1,1541.01\n"
+    "invoice,carrier,pieces,amount\n"
+    f"A1,DHL,4,812.40\nA2,{CARRIER},2,1290.15\nA3,UPS,1,77.10\n"
+    f"A4,{CARRIER},1,640.00\nA5,DHL,3,233.95\n"
 )
 outcome = run_command(
     *("run", "--table", directory / "table"),

@@ -245,6 +245,37 @@ class CsvMisreadTest extends InputTestBase {
   }
 
   @Test
+  void refusesLabelledTotalBelowOneRowAndItsAverage() {
+    String text =
+        """
+        region,carrier,pieces,amount
+        North,DHL,7,212.45
+        North,Average,7.00,212.45
+        ,Total North,7,212.45
+        """;
+    assertInvalid(() -> readRows(text), "total of column 'pieces'");
+  }
+
+  @Test
+  void refusesSubtotalsThatOtherRowsFollow() {
+    String text =
+        """
+        employee,item,amount
+        Ann,Salary,4000
+        Ann,Allowance,500
+        Ann,Total Earnings,4500
+        Ann,Tax,912.35
+        Ann,Net Pay,3587.65
+        Bob,Salary,2850
+        Bob,Allowance,325
+        Bob,Total Earnings,3175
+        Bob,Tax,540.10
+        Bob,Net Pay,2634.90
+        """;
+    assertInvalid(() -> readRows(text), "total of column 'amount'");
+  }
+
+  @Test
   void refusesSmallTotalBelowGroupAverages() {
     for (String rows :
         List.of(

@@ -4,9 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,19 +17,6 @@ final class CsvTotalDetector {
   private static final Pattern LABEL_PATTERN =
       Pattern.compile(
           "(?iu)(?<!\\p{L})((sub)?total(s|e|es)?|totaal|sum(s|a|ma)?|\\p{L}{0,20}summe|somme|(ins)?gesamt|overall|razem|итого|合計|合计)(?!\\p{L})");
-
-  /** A label that may be a word of a name: {@code Total Express}, but not {@code Total EUR}. */
-  private static final Pattern NAME_PATTERN =
-      Pattern.compile(
-          "(?i)(?!sub|\\p{L}{0,20}summe)"
-              + LABEL_PATTERN.pattern()
-              + "(?-i) \\p{Lu}(\\p{Ll}|\\p{L}{3})");
-
-  /** A part of a code or a date, such as {@code INV-7} or {@code 2027-01}, but of no amount. */
-  private static final Pattern IDENTIFIER_PATTERN = Pattern.compile("^\\p{L}+[-/]?\\d|\\d[-/]\\d");
-
-  /** Bounds the size of {@link #evidenceByName}. */
-  private static final int MAXIMUM_NAME_COUNT = 1000;
 
   /**
    * A first cell that identifies no single item. Like an empty cell, it counts only in a last row.
@@ -115,26 +100,6 @@ final class CsvTotalDetector {
   /** A last row that equals one of those two sums. */
   private @Nullable CsvRow groupTotalRow;
 
-  /** The sum since the latest labelled row, without the rows that name a statistic. */
-  private Sum unlabelledSubtotal = Sum.EMPTY;
-
-  private int maximumUnlabelledEmptyCellCount;
-  private List<String> previousCells = List.of();
-
-  /** Whether the amounts are the consecutive row numbers of a file without statistics. */
-  private boolean isSequence = true;
-
-  /** Keyed by the labelled cells of a row, if all of them match {@link #NAME_PATTERN}. */
-  private final Map<List<String>, NameEvidence> evidenceByName = new LinkedHashMap<>();
-
-  /** Counts the rows with one label whose amounts match a sum, and those that contradict one. */
-  private static final class NameEvidence {
-    private long matchCount;
-    private long mismatchCount;
-    private int maximumEmptyCellCount;
-    private @Nullable CsvRow matchingRow;
-  }
-
   /** What the labels of a row suggest. */
   enum RowKind {
     DATA,
@@ -202,20 +167,16 @@ final class CsvTotalDetector {
       return;
     }
     boolean isLabelled = kind == RowKind.TOTAL;
-    if (isLabelled) {
-      checkLabelledRow(row, amount);
-      unlabelledSubtotal = Sum.EMPTY;
-    } else if (namedStatistics.isEmpty()) {
-      unlabelledSubtotal = unlabelledSubtotal.addAmount(amount);
-      maximumUnlabelledEmptyCellCount =
-          Math.max(maximumUnlabelledEmptyCellCount, row.countEmptyCells());
+    if (isLabelled
+        && (Stream.of(total, subtotal, totalAfterFirst, totalWithoutStatistics)
+                .anyMatch(sum -> sum.approximatesAmount(amount))
+            || Stream.concat(Stream.of(totalWithoutStatisticWords), totalsBeforeStatistics.stream())
+                .anyMatch(
+                    sum ->
+                        (sum.addendCount() > 1 || row.cells().get(0).isEmpty())
+                            && sum.approximatesAmount(amount)))) {
+      throw createException(row);
     }
-    previousCells = row.cells();
-    isSequence =
-        isSequence
-            && namedStatistics.isEmpty()
-            && (amounts.isEmpty()
-                || amount.subtract(amounts.getLast()).compareTo(BigDecimal.ONE) == 0);
     if (kind == RowKind.DATA || isLabelled) {
       totalWithoutStatisticWords = totalWithoutStatisticWords.addAmount(amount);
     }
@@ -273,73 +234,6 @@ final class CsvTotalDetector {
   }
 
   /**
-   * Refuses a labelled row whose {@code amount} is a sum. If the label may be a name and the match
-   * a coincidence, the majority of the rows with that label decides in {@link #checkOuterRows}.
-   */
-  private void checkLabelledRow(CsvRow row, BigDecimal amount) {
-    long addendCount = countMatchingAddends(amount);
-    NameEvidence evidence = findNameEvidence(row);
-    if (addendCount == 0) {
-      // A subtotal may include a tax, but is not below an addend and has no identifier of its own.
-      BigDecimal lowerBound = unlabelledSubtotal.maximum().min(unlabelledSubtotal.value().abs());
-      if (evidence != null
-          && (amount.abs().compareTo(lowerBound) < 0
-              || streamChangedCells(row).anyMatch(IDENTIFIER_PATTERN.asPredicate()))) {
-        evidence.mismatchCount++;
-      }
-      return;
-    }
-    if (evidence == null
-        || (addendCount > 1 && amount.stripTrailingZeros().precision() >= MINIMUM_EVIDENCE_COUNT)) {
-      throw createException(row);
-    }
-    if (addendCount > 1
-        || row.countEmptyCells() > maximumUnlabelledEmptyCellCount
-        || repeatsPreviousNumbers(row)) {
-      evidence.matchCount++;
-      evidence.matchingRow = row;
-      evidence.maximumEmptyCellCount =
-          Math.max(evidence.maximumEmptyCellCount, row.countEmptyCells());
-    }
-  }
-
-  /** Returns the largest number of addends of a sum that matches {@code amount}, or 0. */
-  private long countMatchingAddends(BigDecimal amount) {
-    return Stream.concat(
-            Stream.of(total, subtotal, totalAfterFirst, totalWithoutStatistics),
-            Stream.concat(Stream.of(totalWithoutStatisticWords), totalsBeforeStatistics.stream())
-                .filter(sum -> sum.addendCount() > 1))
-        .filter(sum -> sum.approximatesAmount(amount))
-        .mapToLong(Sum::addendCount)
-        .max()
-        .orElse(0);
-  }
-
-  /** Returns the counts for the label of {@code row}, or null if it is not tracked as a name. */
-  private @Nullable NameEvidence findNameEvidence(CsvRow row) {
-    List<String> labels = row.cells().stream().filter(LABEL_PATTERN.asPredicate()).toList();
-    if (!labels.stream().allMatch(NAME_PATTERN.asPredicate())
-        || GENERIC_KEY_PATTERN.matcher(row.cells().get(0)).matches()) {
-      return null;
-    }
-    return evidenceByName.size() < MAXIMUM_NAME_COUNT
-        ? evidenceByName.computeIfAbsent(labels, unused -> new NameEvidence())
-        : evidenceByName.get(labels);
-  }
-
-  /** The subtotal of a single row repeats that row's numbers, except for a row number. */
-  private boolean repeatsPreviousNumbers(CsvRow row) {
-    return streamChangedCells(row).filter(cell -> cell.chars().anyMatch(Character::isDigit)).count()
-        <= 1;
-  }
-
-  /** Returns the cells of {@code row} that have no label and are not in {@link #previousCells}. */
-  private Stream<String> streamChangedCells(CsvRow row) {
-    return row.cells().stream()
-        .filter(cell -> !previousCells.contains(cell) && !LABEL_PATTERN.matcher(cell).find());
-  }
-
-  /**
    * Finds a total of groups that have their own statistics. If the amounts do not confirm those, as
    * with weighted averages, the row must both lack a key and match in enough digits.
    */
@@ -394,9 +288,7 @@ final class CsvTotalDetector {
                 >= MINIMUM_EVIDENCE_COUNT);
   }
 
-  /**
-   * Checks the first and the last amount and {@link #evidenceByName}, after all cells were added.
-   */
+  /** Checks the first and the last amount, after all cells were added. */
   void checkOuterRows() {
     if (leadingCandidate != null && totalAfterFirst.approximatesAmount(leadingCandidate.amount())) {
       throw createException(leadingCandidate.row());
@@ -406,16 +298,6 @@ final class CsvTotalDetector {
     }
     if (groupTotalRow != null) {
       throw createException(groupTotalRow);
-    }
-    if (isSequence && total.addendCount() > MINIMUM_EVIDENCE_COUNT) {
-      return;
-    }
-    for (NameEvidence evidence : evidenceByName.values()) {
-      if (evidence.matchingRow != null
-          && (evidence.matchCount > evidence.mismatchCount
-              || evidence.maximumEmptyCellCount > maximumUnlabelledEmptyCellCount)) {
-        throw createException(evidence.matchingRow);
-      }
     }
   }
 
