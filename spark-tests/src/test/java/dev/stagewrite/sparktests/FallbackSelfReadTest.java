@@ -70,6 +70,22 @@ final class FallbackSelfReadTest {
     assertThat(readPointer(table)).startsWith("00003");
   }
 
+  @Test
+  void dynamicOverwriteWithBaseVersionDoesNotRenewAnEarlierRead() {
+    table = inputDirectory.resolve("partitioned");
+    createWriter(spark.range(1).toDF(), "append")
+        .option("partition-by", "id")
+        .save(table.toString());
+    Dataset<Row> outdated = readTable(spark, table).localCheckpoint();
+    runSql("BEGIN SELECT id FROM target; END");
+    runOnOtherThread(() -> appendId(1));
+    createWriter(spark.sql("VALUES (7L) AS t(id)"), "overwrite")
+        .option("partitionOverwriteMode", "dynamic")
+        .option("base-version", 2)
+        .save(table.toString());
+    assertThatThrownBy(() -> overwriteTable(outdated)).hasMessageContaining("base-version=3");
+  }
+
   private Dataset<Row> runSql(String sql) {
     readTable(spark, table).createOrReplaceTempView("target");
     return spark.sql(sql);

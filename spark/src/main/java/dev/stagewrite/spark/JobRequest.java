@@ -72,9 +72,12 @@ record JobRequest(
    * after the shuffle stages.
    */
   long getBaseVersion() {
-    return Objects.requireNonNullElse(
-        options.baseVersion(),
-        initialHead.map(head -> IndirectReads.getBaseVersion(head, readVersions)).orElse(0L));
+    return Objects.requireNonNullElse(options.baseVersion(), getReadVersion());
+  }
+
+  /** Returns the base version that the query's reads imply, whatever the options say. */
+  long getReadVersion() {
+    return initialHead.map(head -> IndirectReads.getBaseVersion(head, readVersions)).orElse(0L);
   }
 
   long getInitialVersion() {

@@ -145,7 +145,7 @@ final class JobWrite implements BatchWrite {
       request.initialHead().ifPresent(head -> OwnCommits.recordCommit(head, result.version()));
       // A dynamic overwrite on an earlier base has not seen the changes of other partitions.
       if (request.mode() == WriteMode.OVERWRITE
-          || request.getBaseVersion() + 1 == result.version()) {
+          || request.getReadVersion() + 1 == result.version()) {
         request
             .initialHead()
             .ifPresent(
