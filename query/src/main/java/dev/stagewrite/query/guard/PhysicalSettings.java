@@ -20,6 +20,12 @@ public record PhysicalSettings(Set<String> optimizers, long nestedLoopThreshold)
    * of {@code optimizers}. They hold for inputs of every size. Call {@link #applySettings} next.
    */
   public static PhysicalSettings chooseSettings(Engine engine, String sql, Set<String> optimizers) {
+    return chooseSettings(engine, sql, sql, optimizers);
+  }
+
+  /** As above, if {@code sql} wraps {@code innerSql} in a LIMIT that needs no row order. */
+  public static PhysicalSettings chooseSettings(
+      Engine engine, String sql, String innerSql, Set<String> optimizers) {
     engine.setNestedLoopThreshold(0);
     Set<String> safeOptimizers = CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers);
     JsonNode plan = PlanJson.explainSql(engine, sql);
@@ -27,9 +33,9 @@ public record PhysicalSettings(Set<String> optimizers, long nestedLoopThreshold)
     if (optimizers.contains(SIDE_OPTIMIZER)
         && plan.findValuesAsText("Join Type").stream()
             .anyMatch(type -> type.matches("(RIGHT_)?(SEMI|ANTI)"))
-        && InputOrderGuard.mayReadOrder(new TreeEditor(engine).parseQuery(sql))) {
+        && InputOrderGuard.mayReadOrder(new TreeEditor(engine).parseQuery(innerSql))) {
       return chooseSettings(
-          engine, sql, Optimizers.excludeNames(optimizers, Set.of(SIDE_OPTIMIZER)));
+          engine, sql, innerSql, Optimizers.excludeNames(optimizers, Set.of(SIDE_OPTIMIZER)));
     }
     return new PhysicalSettings(
         safeOptimizers,
