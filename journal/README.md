@@ -558,6 +558,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [spark-dataframe-partition-count](bug-spark-dataframe-partition-count.md) | Spark skips a write that differs only in the partition count before `mapInArrow` |
 | [spark-plan-text-settings](bug-spark-plan-text-settings.md) | Two Spark settings hid a `collect()` of the written table |
 | [spark-sql-script-read](bug-spark-sql-script-read.md) | A Spark overwrite from a SQL script lost an append |
+| [airflow-modified-input-file](bug-airflow-modified-input-file.md) | An Airflow task skipped the append of a refilled file |
+| [csv-company-named-total](bug-csv-company-named-total.md) | A carrier named `Total Quality Logistics` refuses an ordinary CSV file |
+| [csv-total-below-one-row-average](bug-csv-total-below-one-row-average.md) | A labelled CSV total below one row and its average was published |
+| [job-list-after-rename](bug-job-list-after-rename.md) | A renamed catalog table listed no jobs, and Airflow appended twice |
+| [spark-base-version-renews-read](bug-spark-base-version-renews-read.md) | A dynamic overwrite with `base-version` made an outdated read current |
+| [subquery-filter-reorders-rows](bug-subquery-filter-reorders-rows.md) | A filter by a subquery changed the row order |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |
