@@ -563,7 +563,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [csv-total-below-one-row-average](bug-csv-total-below-one-row-average.md) | A labelled CSV total below one row and its average was published |
 | [job-list-after-rename](bug-job-list-after-rename.md) | A renamed catalog table listed no jobs, and Airflow appended twice |
 | [spark-base-version-renews-read](bug-spark-base-version-renews-read.md) | A dynamic overwrite with `base-version` made an outdated read current |
-| [subquery-filter-reorders-rows](bug-subquery-filter-reorders-rows.md) | A filter by a subquery changed the row order |
+| [subquery-filter-reorders-rows](bug-subquery-filter-reorders-rows.md) | A filter by a subquery changes the row order |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

@@ -36,8 +36,7 @@ public record QueryResult(
                 RangeJoinGuard.rewriteSql(engine, AggregateOrderGuard.rewriteSql(engine, sql)))
             + " LIMIT "
             + (rowLimit + 1L);
-    PhysicalSettings.chooseSettings(engine, limitedSql, sql, Optimizers.ALLOWED)
-        .applySettings(engine);
+    PhysicalSettings.chooseSettings(engine, limitedSql, Optimizers.ALLOWED).applySettings(engine);
     List<Map<String, @Nullable Object>> rows =
         engine.query(
             limitedSql,

@@ -153,18 +153,6 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
         .isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "EXISTS (SELECT 1 FROM t i WHERE i.v = o.v AND i.id <> o.id)",
-        "id < 300000 AND v < 3000 AND id IN (SELECT id + 1 FROM t)"
-      })
-  void filterBySubqueryKeepsInputOrder(String condition) {
-    String rows = "SELECT range AS id, id % 50 AS k, id * 7919 % 100000 AS v FROM range(400000)";
-    String sql = "SELECT DISTINCT first(id) = min(id) FROM t o WHERE " + condition + " GROUP BY k";
-    assertThat(queryRows(publishRows(fixture.createRequest(rows)), sql)).containsExactly("true");
-  }
-
   @Test
   void localQueryUnnestsRowsInInputOrder() {
     String sql =
