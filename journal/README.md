@@ -564,6 +564,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [job-list-after-rename](bug-job-list-after-rename.md) | A renamed catalog table listed no jobs, and Airflow appended twice |
 | [spark-base-version-renews-read](bug-spark-base-version-renews-read.md) | A dynamic overwrite with `base-version` made an outdated read current |
 | [subquery-filter-reorders-rows](bug-subquery-filter-reorders-rows.md) | A filter by a subquery changes the row order |
+| [spark-mixed-read-renews-checkpoint](bug-spark-mixed-read-renews-checkpoint.md) | A dynamic overwrite that reads two versions makes the older read current |
+| [starting-engine-outlives-worker](bug-starting-engine-outlives-worker.md) | A starting engine process briefly outlives its killed worker |
 | [document-contradictions](document-contradictions.md) | Contradictions between the documents |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open |
 | [retest-of-later-fixes](retest-of-later-fixes.md) | Tests of the later fixes |

@@ -34,3 +34,13 @@ The same measurement of `e7354b73`, which also slices chunks by their measured s
 | 4 layouts, geometric mean | 3.72, 3.21, 3.30 | 3.51, 3.57, 3.50 | 1.06 |
 
 `invoice_lines` took about as long as at `3a4d3b18`; its ratio rose because `c601b19` was faster on this machine. The half second was not traced to a fix.
+
+The same measurement of `2344a8e5`, in which DuckDB's operators cache no rows:
+
+| Queries | `c601b19` | `2344a8e5` | Ratio of medians |
+|---|---|---|---|
+| `invoice_lines` | 1.63, 1.56, 1.69 | 2.01, 1.96, 1.91 | 1.20 |
+| 13 nightly queries, geometric mean | 1.54, 1.61, 1.47 | 1.61, 1.55, 1.57 | 1.02 |
+| 4 layouts, geometric mean | 3.47, 3.45, 3.83 | 3.56, 3.59, 3.60 | 1.03 |
+
+The times are about those of `e7354b73`; the first ratio fell because `c601b19` was slower. The other two are within the variation.

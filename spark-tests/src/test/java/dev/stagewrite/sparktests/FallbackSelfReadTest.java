@@ -86,6 +86,22 @@ final class FallbackSelfReadTest {
     assertThatThrownBy(() -> overwriteTable(outdated)).hasMessageContaining("base-version=3");
   }
 
+  /** Expected to fail: the dynamic overwrite counts as the successor of both versions. */
+  @Test
+  void dynamicOverwriteOfTwoVersionsDoesNotRenewTheOlderRead() {
+    table = inputDirectory.resolve("partitioned");
+    createWriter(spark.range(1).toDF(), "append")
+        .option("partition-by", "id")
+        .save(table.toString());
+    Dataset<Row> outdated = readTable(spark, table).localCheckpoint();
+    runOnOtherThread(() -> appendId(1));
+    createWriter(outdated.selectExpr("id + 7 AS id").except(readTable(spark, table)), "overwrite")
+        .option("partitionOverwriteMode", "dynamic")
+        .save(table.toString());
+    Throwable refusal = catchThrowable(() -> overwriteTable(outdated));
+    expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
   private Dataset<Row> runSql(String sql) {
     readTable(spark, table).createOrReplaceTempView("target");
     return spark.sql(sql);
