@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes through the shaded jar and reads back through Iceberg's runtime, in one JVM. */
 final class ConnectorTest {
@@ -313,8 +314,9 @@ final class ConnectorTest {
     assertRows(createRows(10, 11));
   }
 
-  @Test
-  void publishesOnceIfAPausedDriverResumesAfterItsRerun() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void publishesOnceIfAPausedDriverResumesAfterItsRerun(boolean isSameQuery) throws Exception {
     String location = table.toString();
     Dataset<Row> pausedRows =
         TaskFaults.addFault(
@@ -331,8 +333,14 @@ final class ConnectorTest {
         () ->
             Files.exists(table.resolve("paused"))
                 && countFiles(table, TaskFaults.RECORD_PATTERN) == 1);
-    createWriter(pausedRows.repartition(3), "append").option("job-id", "nightly").save(location);
-    pausedRun.get();
+    Dataset<Row> rerunRows =
+        isSameQuery ? pausedRows : TaskFaults.addFault(createRows(0, 30), context -> {});
+    createWriter(rerunRows.repartition(3), "append").option("job-id", "nightly").save(location);
+    if (isSameQuery) {
+      pausedRun.get();
+    } else {
+      assertThatThrownBy(pausedRun::get).hasMessageContaining("version 1");
+    }
     assertThat(readPointer(table)).startsWith("00001");
     assertRows(createRows(0, 30));
   }

@@ -22,6 +22,7 @@ import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -118,6 +119,10 @@ class TableRepairerTest {
     TableRepairer.RepairReport report = repairer.acceptPointer(false);
     assertThat(report.discardedJobs()).isEmpty();
     assertThat(report.restartedJobs()).containsExactly("interrupted");
+    Map<Location, StoredObject> unchangedObjects = new HashMap<>(objects);
+    unchangedObjects.remove(pointer);
+    unchangedObjects.remove(fixture.table.getLayout().getJobState("interrupted"));
+    assertThat(fixture.store.getObjects()).containsAllEntriesOf(unchangedObjects);
     collector.collectTable(false);
     assertThat(fixture.readRows()).containsExactly("a");
     fixture.commitJob("interrupted", APPEND, "b");

@@ -64,8 +64,9 @@ final class RandomParquetFile {
           "fixed_len_byte_array(9) %s (DECIMAL(20,4))",
           "fixed_len_byte_array(16) %s (DECIMAL(38,10))");
 
-  /** The footer keys with which INT96 reaches the readers as a timestamp. */
+  /** Decides how INT96 is read. Without a key, fractions of a microsecond are refused. */
   enum FooterKey {
+    NONE,
     SPARK_VERSION,
     ARROW_SCHEMA
   }
@@ -74,6 +75,9 @@ final class RandomParquetFile {
 
   /** The Arrow schema declares each INT96 column as a local time in microseconds. */
   private static Map<String, String> createMetadata(FooterKey key, MessageType schema) {
+    if (key == FooterKey.NONE) {
+      return Map.of();
+    }
     if (key == FooterKey.SPARK_VERSION) {
       return Map.of("org.apache.spark.version", "4.0.0");
     }
@@ -95,7 +99,8 @@ final class RandomParquetFile {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  static void writeFile(Path path, Random random, int rowCount, FooterKey key) throws IOException {
+  static MessageType writeFile(Path path, Random random, int rowCount, FooterKey key)
+      throws IOException {
     // Version 2 writes byte arrays without a dictionary in an encoding that the scan lacks.
     boolean isVersion2 = random.nextInt(3) == 0;
     StringBuilder fields = new StringBuilder();
@@ -110,7 +115,7 @@ final class RandomParquetFile {
     MessageType schema = MessageTypeParser.parseMessageType("message row {" + fields + "}");
     Group[] rows = new Group[rowCount];
     Arrays.setAll(rows, row -> new SimpleGroup(schema));
-    schema.getFields().forEach(field -> fillColumn(rows, field.asPrimitiveType(), random));
+    schema.getFields().forEach(field -> fillColumn(rows, field.asPrimitiveType(), random, key));
     try (ParquetWriter<Group> writer =
         ExampleParquetWriter.builder(new LocalOutputFile(path))
             .withExtraMetaData(createMetadata(key, schema))
@@ -132,9 +137,10 @@ final class RandomParquetFile {
         writer.write(row);
       }
     }
+    return schema;
   }
 
-  private static void fillColumn(Group[] rows, PrimitiveType type, Random random) {
+  private static void fillColumn(Group[] rows, PrimitiveType type, Random random, FooterKey key) {
     double nullShare =
         type.isRepetition(Type.Repetition.REQUIRED)
             ? 0
@@ -149,20 +155,25 @@ final class RandomParquetFile {
         seed = random.nextInt(distinctCount);
       }
       if (!isNull) {
-        addValue(rows[row], type, new SplittableRandom(seed));
+        addValue(rows[row], type, new SplittableRandom(seed), key);
       }
     }
   }
 
-  private static void addValue(Group row, PrimitiveType type, RandomGenerator random) {
+  private static void addValue(
+      Group row, PrimitiveType type, RandomGenerator random, FooterKey key) {
     String name = type.getName();
+    long unitNanos = key == FooterKey.NONE ? 1000 : 1;
     switch (type.getPrimitiveTypeName()) {
       case BOOLEAN -> row.add(name, random.nextBoolean());
       case INT32 -> row.add(name, createNumber(type, random, 32).intValueExact());
       case INT64 -> row.add(name, createNumber(type, random, 64).longValueExact());
       case INT96 ->
           row.add(
-              name, new NanoTime(random.nextInt(3_000_000), random.nextLong(86_400_000_000_000L)));
+              name,
+              new NanoTime(
+                  random.nextInt(3_000_000),
+                  random.nextLong(86_400_000_000_000L) / unitNanos * unitNanos));
       case FLOAT -> row.add(name, Float.intBitsToFloat(random.nextInt()));
       case DOUBLE -> row.add(name, random.nextInt(9) == 0 ? Double.NaN : random.nextGaussian());
       case BINARY -> row.add(name, createString(random));

@@ -30,6 +30,8 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,12 +89,13 @@ class ScanPropertyTest extends InputTestBase {
   void returnsTheRowsOfDuckDbsReader(FooterKey key) throws IOException {
     for (int seed = 0; seed < CASE_COUNT; seed++) {
       Random random = new Random(new Random(seed).nextLong());
-      RandomParquetFile.writeFile(
-          fixture.root.resolve("java.parquet"),
-          random,
-          chooseElement(random, List.of(1, 70, 2048, 4097, 13_000, 13_000)),
-          key);
-      compareReaders("java.parquet", random, seed);
+      MessageType schema =
+          RandomParquetFile.writeFile(
+              fixture.root.resolve("java.parquet"),
+              random,
+              chooseElement(random, List.of(1, 70, 2048, 4097, 13_000, 13_000)),
+              key);
+      compareReaders("java.parquet", random, seed, key == FooterKey.NONE && hasInt96Column(schema));
       try (FetchedInput fetched = fetchFile("java.parquet", List.of())) {
         fixture.writeParquet(
             "duckdb.parquet",
@@ -149,14 +152,37 @@ class ScanPropertyTest extends InputTestBase {
     }
   }
 
+  private static boolean hasInt96Column(MessageType schema) {
+    return schema.getColumns().stream()
+        .anyMatch(
+            column -> column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.INT96);
+  }
+
+  private String queryPrunedDigest(String name, List<InputFilter> filters, String condition) {
+    try (FetchedInput fetched = fetchFile(name, filters)) {
+      return queryDigest(fetched.getSelectSql(), condition);
+    }
+  }
+
   private void compareReaders(String name, Random random, int seed) {
+    compareReaders(name, random, seed, false);
+  }
+
+  /** The scan declines INT96 without a footer key, which is decoded in SQL. */
+  private void compareReaders(String name, Random random, int seed, boolean isDecodedInSql) {
     List<Column> columns = fixture.openInput(name).pinInput(List.of()).columns();
     List<InputFilter> filters = new ArrayList<>();
     StringJoiner condition = new StringJoiner(" AND ").add("true");
     try (FetchedInput unfiltered = fetchFile(name, List.of())) {
       for (int filterCount = 0; filterCount <= 2; filterCount++) {
         // No scan remains if the filters prune every row group.
-        assertThat(scanDigest(name, filters, condition.toString()).orElse("0 0"))
+        assertThat(
+                scanDigest(name, filters, condition.toString())
+                    .orElseGet(
+                        () ->
+                            isDecodedInSql
+                                ? queryPrunedDigest(name, filters, condition.toString())
+                                : "0 0"))
             .as("seed %d, %s, %s, WHERE %s", seed, name, columns, condition)
             .isEqualTo(queryDigest(unfiltered.getSelectSql(), condition.toString()));
         Column column = chooseElement(random, columns);

@@ -164,11 +164,22 @@ class BodyMaintenanceTest {
   @ParameterizedTest
   @EnumSource
   void reclaimsGarbageButNotUploadInProgress(CachePolicy cachePolicy) throws IOException {
+    assertReclamationKeepsUpload(cachePolicy, VALUE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reclaimsGarbageButNotCompleteUncommittedUpload(CachePolicy cachePolicy) throws IOException {
+    assertReclamationKeepsUpload(cachePolicy, createValue(4, 1_200_000));
+  }
+
+  private void assertReclamationKeepsUpload(CachePolicy cachePolicy, byte[] value)
+      throws IOException {
     cluster.startAll();
     ValueWriter slow =
-        cluster.runCall(1, store -> Future.succeededFuture(store.startWrite("key", VALUE.length)));
+        cluster.runCall(1, store -> Future.succeededFuture(store.startWrite("key", value.length)));
     // The prefix fits in the upload's window, so no replica is dropped for being slow.
-    Buffer content = Buffer.buffer(VALUE);
+    Buffer content = Buffer.buffer(value);
     cluster.runCall(1, store -> slow.appendData(content.getBuffer(0, 1_200_000)));
     cluster.putValue(1, "key", createValue(2, 100_000));
     cluster.putValue(1, "key", createValue(3, 100_000));
@@ -195,12 +206,14 @@ class BodyMaintenanceTest {
                 .mapToObj(cluster::listBodyFiles)
                 .flatMap(List::stream)
                 .allMatch(file -> file.getParent().endsWith("partial-bodies")));
-    cluster.runCall(1, store -> slow.appendData(content.getBuffer(1_200_000, VALUE.length)));
+    if (value.length > 1_200_000) {
+      cluster.runCall(1, store -> slow.appendData(content.getBuffer(1_200_000, value.length)));
+    }
     assertThat(
             cluster.<Outcome>runCall(
                 1, store -> slow.commitValue("etag", Map.of(), Condition.NONE)))
         .isEqualTo(Outcome.WRITTEN);
-    assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
+    assertThat(cluster.getValue(2, "key")).isEqualTo(value);
   }
 
   @Test
