@@ -24,6 +24,7 @@ class Query(BaseModel):
     where: str | None = None
     keys: Sequence[str] | None = None
     partition_by: Sequence[str] | None = None
+    is_unpartitioned: bool | None = None
     sort_by: str | None = None
     checks: Sequence[str] | None = None
     parameters: Mapping[str, str] | None = None

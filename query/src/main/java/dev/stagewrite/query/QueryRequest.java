@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.CheckScope;
 import dev.stagewrite.query.sink.ResultWriter;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * What the user asked for. It is JSON-serializable, so that a client can send it to a coordinator.
  *
  * @param inputs the locations of each input, by the name that the SQL uses
+ * @param partitionBy the fields of the table's new partitioning; empty keeps the present one
+ * @param isUnpartitioned whether an overwrite removes the table's partitioning
  * @param batchSizeBytes input bytes for each batch; 0 means one batch for each file, and null
  *     chooses a size from the total input
  * @param timeZone the IANA name of the SQL session's time zone
@@ -47,6 +51,7 @@ public record QueryRequest(
     Map<String, List<Location>> inputs,
     WriteMode mode,
     List<String> partitionBy,
+    boolean isUnpartitioned,
     @Nullable Long batchSizeBytes,
     String timeZone,
     @Nullable String splitInput,
@@ -108,7 +113,7 @@ public record QueryRequest(
     }
   }
 
-  /** Returns a request for an unpartitioned overwrite with default settings. */
+  /** Returns a request for an overwrite with default settings. */
   public static QueryRequest of(
       String jobId, Location table, String sql, Map<String, List<Location>> inputs) {
     return new QueryRequest(
@@ -118,6 +123,7 @@ public record QueryRequest(
         inputs,
         WriteMode.OVERWRITE,
         List.of(),
+        false,
         null,
         DEFAULT_TIME_ZONE,
         null,
@@ -186,14 +192,12 @@ public record QueryRequest(
 
   /**
    * Refuses {@code where} or {@code keys} unless the mode takes it, and requires it if the mode
-   * does. Refuses {@code sql} and {@code inputs} in a mode that would ignore them.
+   * does. Refuses {@code sql} in a mode that would ignore it.
    */
   public void checkMode() {
-    if ((mode == WriteMode.DELETE || mode == WriteMode.COMPACT)
-        && !(sql.isBlank() && inputs.isEmpty())) {
+    if ((mode == WriteMode.DELETE || mode == WriteMode.COMPACT) && !sql.isBlank()) {
       throw StagewriteException.ofInvalidInput(
-          "Mode %s takes neither sql nor inputs; select its rows with where",
-          mode.getOptionValue());
+          "Mode %s takes no sql; select its rows with where", mode.getOptionValue());
     }
     if (keys.isEmpty() == (mode == WriteMode.UPSERT)) {
       throw StagewriteException.ofInvalidInput("--mode upsert and --key require each other");
@@ -214,6 +218,21 @@ public record QueryRequest(
   /** Returns a copy with another {@code partitionBy}. */
   public QueryRequest withPartitionBy(List<String> value) {
     return copyWith(options -> options.partitionBy = value);
+  }
+
+  /** Returns a copy with another {@code isUnpartitioned}. */
+  public QueryRequest withUnpartitioned(boolean value) {
+    return copyWith(options -> options.isUnpartitioned = value);
+  }
+
+  /** Returns the partition fields as {@link SchemaAssigner#assignDefinition} takes them. */
+  public List<String> listPartitionFields() {
+    return SchemaAssigner.choosePartitionFields(partitionBy, isUnpartitioned);
+  }
+
+  /** Returns the names that the request's own checks can read. */
+  public CheckScope toCheckScope() {
+    return CheckScope.of(table.getName(), inputs.keySet());
   }
 
   /** Returns a copy with another {@code batchSizeBytes}. */
@@ -293,6 +312,7 @@ public record QueryRequest(
     private Map<String, String> parameters = parameters();
     private WriteMode mode = mode();
     private List<String> partitionBy = partitionBy();
+    private boolean isUnpartitioned = isUnpartitioned();
     private @Nullable Long batchSizeBytes = batchSizeBytes();
     private String timeZone = timeZone();
     private @Nullable String splitInput = splitInput();
@@ -311,6 +331,7 @@ public record QueryRequest(
           inputs,
           mode,
           partitionBy,
+          isUnpartitioned,
           batchSizeBytes,
           timeZone,
           splitInput,
@@ -341,7 +362,7 @@ public record QueryRequest(
                 "mode",
                 mode.getOptionValue(),
                 "partition-by",
-                encodeOption(partitionBy),
+                encodeOption(listPartitionFields()),
                 "batch-size",
                 Objects.toString(batchSizeBytes, "automatic"),
                 "time-zone",

@@ -8,6 +8,7 @@ import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
@@ -81,6 +82,12 @@ public final class QueryOptions {
       description =
           "Comma-separated: COLUMN, year|month|day|hour(COLUMN), bucket(N, COLUMN), truncate(W, COLUMN).")
   private List<String> partitionBy = new ArrayList<>();
+
+  @Option(
+      names = "--unpartitioned",
+      description =
+          "With --mode overwrite: removes the table's partitioning, which is otherwise kept.")
+  private boolean isUnpartitioned;
 
   @Option(
       names = "--sort-by",
@@ -161,22 +168,13 @@ public final class QueryOptions {
   /** Validates the options, and prints the job id if it generates one. */
   QueryRequest toRequest() throws IOException {
     String sqlText = readSql();
-    Map<String, List<Location>> locations = new LinkedHashMap<>();
-    for (String input : inputs) {
-      int separator = input.indexOf('=');
-      if (separator <= 0) {
-        throw StagewriteException.ofInvalidInput(
-            "--input '%s' is invalid: expected NAME=LOCATION", input);
-      }
-      locations
-          .computeIfAbsent(input.substring(0, separator), name -> new ArrayList<>())
-          .add(Location.parseInput(input.substring(separator + 1)));
-    }
+    Map<String, List<Location>> locations = parseInputs(inputs);
     return QueryRequest.of(resolveJobId(), table.getLocation(), sqlText, locations)
         .withMode(getMode())
         .withWhere(where)
         .withKeys(splitFields(keys).stream().map(QueryOptions::unquoteName).toList())
-        .withPartitionBy(getPartitionFields())
+        .withPartitionBy(splitFields(partitionBy))
+        .withUnpartitioned(isUnpartitioned)
         .withBatchSizeBytes(batchSize == null ? null : Units.parseSize("--batch-size", batchSize))
         .withSplitInput(splitInput)
         .withBroadcastLimitBytes(
@@ -194,6 +192,22 @@ public final class QueryOptions {
                 : Units.parseSize("--target-file-size", targetFileSize));
   }
 
+  /** Returns the locations of the {@code --input} arguments by name. */
+  static Map<String, List<Location>> parseInputs(List<String> inputs) {
+    Map<String, List<Location>> locations = new LinkedHashMap<>();
+    for (String input : inputs) {
+      int separator = input.indexOf('=');
+      if (separator <= 0) {
+        throw StagewriteException.ofInvalidInput(
+            "--input '%s' is invalid: expected NAME=LOCATION", input);
+      }
+      locations
+          .computeIfAbsent(input.substring(0, separator), name -> new ArrayList<>())
+          .add(Location.parseInput(input.substring(separator + 1)));
+    }
+    return locations;
+  }
+
   TableOption getTable() {
     return table;
   }
@@ -209,7 +223,7 @@ public final class QueryOptions {
   }
 
   List<String> getPartitionFields() {
-    return splitFields(partitionBy);
+    return SchemaAssigner.choosePartitionFields(splitFields(partitionBy), isUnpartitioned);
   }
 
   private static String unquoteName(String name) {

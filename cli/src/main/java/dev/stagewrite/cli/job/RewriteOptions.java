@@ -8,7 +8,6 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.query.QueryRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,13 +48,20 @@ final class RewriteOptions {
       description = "The commit is refused if this query returns a row. Repeatable.")
   private List<String> checks = new ArrayList<>();
 
+  @Option(
+      names = "--input",
+      arity = "1..*",
+      paramLabel = "NAME=LOCATION",
+      description = "An input that a --check or a stored check reads, as in 'run'.")
+  private List<String> inputs = new ArrayList<>();
+
   /** Returns the request, and prints the job id if it generates one. */
   QueryRequest toRequest(WriteMode mode, @Nullable String where) {
     if (jobId == null) {
       jobId = JobOpener.generateJobId();
       System.err.println("job id: " + jobId);
     }
-    return QueryRequest.of(jobId, table.getLocation(), "", Map.of())
+    return QueryRequest.of(jobId, table.getLocation(), "", QueryOptions.parseInputs(inputs))
         .withMode(mode)
         .withWhere(where)
         .withBatchSizeBytes(batchSize == null ? null : Units.parseSize("--batch-size", batchSize))

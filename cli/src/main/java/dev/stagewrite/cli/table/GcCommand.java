@@ -5,6 +5,9 @@ import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.GarbageReport;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,10 +32,26 @@ public final class GcCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    GarbageCollector collector = new GarbageCollector(table.openTable());
+    Table target = table.openTable();
+    GarbageCollector collector = new GarbageCollector(target);
     GarbageReport report =
         jobId == null ? collector.collectTable(isDryRun) : collector.collectJob(jobId, isDryRun);
+    if (target.findHead().isEmpty() && !hasJob(target)) {
+      throw target.describeAbsence();
+    }
     output.printResult(report);
     return report.failureCount() == 0 ? 0 : ErrorCode.FAILURE.getExitCode();
+  }
+
+  /** A table whose first job has not committed has no version, but can have garbage. */
+  private boolean hasJob(Table target) {
+    ObjectStore store = target.getStore();
+    TableLayout layout = target.getLayout();
+    return jobId == null
+        ? !store
+            .listPage(layout.getStatesPrefix(), ObjectStore.Depth.DESCENDANTS, null)
+            .objects()
+            .isEmpty()
+        : store.headObject(layout.getJobState(jobId)).isPresent();
   }
 }

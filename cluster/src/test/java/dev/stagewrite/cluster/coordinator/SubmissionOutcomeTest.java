@@ -494,7 +494,7 @@ class SubmissionOutcomeTest {
               .withMode(mode)
               .withWhere("true");
       assertThatThrownBy(cluster.startJob(JobSubmission.of(rewrite))::join)
-          .hasMessageContaining("neither sql nor inputs");
+          .hasMessageContaining("takes no sql");
     }
   }
 

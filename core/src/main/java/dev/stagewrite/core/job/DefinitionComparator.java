@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionComparator {
   private static final String MODE = "mode";
   private static final String BATCH_COUNT = "batchCount";
+  private static final String PARTITION_BY = "partitionBy";
 
   private DefinitionComparator() {}
 
@@ -59,9 +60,12 @@ final class DefinitionComparator {
       stated.keySet().retainAll(List.of(MODE, BATCH_COUNT));
       stored.keySet().retainAll(stated.keySet());
     }
-    if (hasTableChanged && head.isPresent() && plan.mode() != WriteMode.OVERWRITE) {
+    if (hasTableChanged && head.isPresent()) {
       // What the definition inherits from the table's later versions is not the caller's choice.
       Map<String, String> inherited = describeSpec(head.get().metadata().spec());
+      if (plan.mode() == WriteMode.OVERWRITE) {
+        inherited.keySet().retainAll(List.of(PARTITION_BY));
+      }
       stated.replaceAll(
           (name, value) ->
               value.equals(inherited.get(name)) ? stored.getOrDefault(name, value) : value);
@@ -120,7 +124,7 @@ final class DefinitionComparator {
                   type.isPrimitiveType() ? type.toString() : type.typeId().name());
             });
     description.put(
-        "partitionBy",
+        PARTITION_BY,
         spec.fields().stream()
             .map(field -> field.transform() + "(" + schema.findColumnName(field.sourceId()) + ")")
             .collect(Collectors.joining(", ")));

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
@@ -55,11 +56,15 @@ final class PartitionSpecAssigner {
       Schema schema, List<String> partitionBy, WriteMode mode, @Nullable TableHead head) {
     TableMetadata metadata = head == null ? null : head.metadata();
     boolean isInCatalog = head != null && head.isInCatalog();
-    List<Term> terms = parseTerms(schema, String.join(",", partitionBy).strip());
+    String text = String.join(",", partitionBy).strip();
+    List<Term> terms =
+        partitionBy.equals(SchemaAssigner.UNPARTITIONED) ? List.of() : parseTerms(schema, text);
     PartitionSpec spec;
-    if (metadata == null || mode == WriteMode.OVERWRITE) {
+    if (metadata != null && mode == WriteMode.OVERWRITE && text.isEmpty()) {
+      spec = buildSpec(schema, inheritTerms(schema, metadata), metadata, isInCatalog);
+    } else if (metadata == null || mode == WriteMode.OVERWRITE) {
       spec = buildSpec(schema, terms, metadata, isInCatalog);
-    } else if (terms.isEmpty() || matchesSpec(terms, metadata.spec())) {
+    } else if (text.isEmpty() || matchesSpec(terms, metadata.spec())) {
       spec =
           buildSpec(
               schema,
@@ -84,6 +89,35 @@ final class PartitionSpecAssigner {
       PartitionOverwriteRules.checkSpec(spec);
     }
     return spec;
+  }
+
+  /**
+   * Returns the table's partition fields over the columns of {@code schema} with the same names.
+   */
+  private static List<Term> inheritTerms(Schema schema, TableMetadata metadata) {
+    String text =
+        metadata.spec().fields().stream()
+            .filter(field -> !field.transform().isVoid())
+            .map(field -> formatField(field, metadata.schema()))
+            .collect(Collectors.joining(", "));
+    try {
+      return parseTerms(schema, text);
+    } catch (StagewriteException e) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s is partitioned by %s, which does not fit the result. %s. Pass --partition-by with other fields, or --unpartitioned",
+          metadata.location(), text, e.getMessage());
+    }
+  }
+
+  /** Returns a field in the syntax of {@code --partition-by}. Iceberg prints {@code bucket[16]}. */
+  private static String formatField(PartitionField field, Schema schema) {
+    String transform = field.transform().toString();
+    return (transform.endsWith("]")
+            ? transform.replace("[", "(").replace("]", ", ")
+            : transform + "(")
+        + '"'
+        + schema.findColumnName(field.sourceId()).replace("\"", "\"\"")
+        + "\")";
   }
 
   private static List<Term> parseTerms(Schema schema, String text) {

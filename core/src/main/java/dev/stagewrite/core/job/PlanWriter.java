@@ -8,6 +8,8 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.CatalogPointer;
+import dev.stagewrite.core.table.CheckScope;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
@@ -40,7 +42,9 @@ record PlanWriter(Table table, int rangeSize) {
       Map<String, String> options,
       JobDefinition definition,
       Optional<TableHead> head) {
-    TableProperties.checkChanges(definition.properties());
+    Map<String, String> statedProperties = new TreeMap<>(definition.properties());
+    statedProperties.keySet().removeIf(key -> key.startsWith(StoredChecks.SCOPE_PROPERTY_PREFIX));
+    TableProperties.checkChanges(statedProperties);
     TableProperties.checkFormatVersion(definition.definition(), definition.properties());
     Rewrite rewrite = definition.rewrite();
     if (definition.mode().isRewrite() != (rewrite != null)) {
@@ -101,7 +105,11 @@ record PlanWriter(Table table, int rangeSize) {
             new TreeMap<>(options),
             definition.mode(),
             definition.definition(),
-            new TreeMap<>(definition.properties()),
+            TableProperties.addCheckScopes(
+                head,
+                definition.properties(),
+                definition.mode(),
+                CheckScope.of(table.getLocation().getName(), List.of())),
             head.map(TableHead::getCurrentVersion).orElse(0L),
             rewrite,
             definition.readsTable(),

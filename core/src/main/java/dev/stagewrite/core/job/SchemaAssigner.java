@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the field ids and the partition spec of a job's output, given the table's head. */
 public final class SchemaAssigner {
+  /** The {@code partitionBy} with which an overwrite removes the table's partitioning. */
+  public static final List<String> UNPARTITIONED = List.of("()");
+
   private final boolean isOverwrite;
   private final boolean checksNulls;
   private final List<String> differences = new ArrayList<>();
@@ -52,7 +55,7 @@ public final class SchemaAssigner {
    *
    * @param columns the output columns; their ids are ignored
    * @param partitionBy partition fields such as {@code day(event_timestamp)}; empty keeps the
-   *     table's, except in an overwrite
+   *     table's, and {@link #UNPARTITIONED} removes them
    */
   public static TableDefinition assignDefinition(
       Schema columns, List<String> partitionBy, WriteMode mode, Optional<TableHead> head) {
@@ -82,6 +85,16 @@ public final class SchemaAssigner {
         .withInheritedSortOrder(metadata != null && metadata.sortOrder().isSorted())
         .withWriterProperties(
             metadata == null ? Map.of() : TableProperties.selectWriterProperties(metadata));
+  }
+
+  /** Returns {@code partitionBy}, or {@link #UNPARTITIONED} if {@code isUnpartitioned}. */
+  public static List<String> choosePartitionFields(
+      List<String> partitionBy, boolean isUnpartitioned) {
+    if (isUnpartitioned && !partitionBy.isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "--unpartitioned excludes --partition-by %s", String.join(",", partitionBy));
+    }
+    return isUnpartitioned ? UNPARTITIONED : partitionBy;
   }
 
   /**

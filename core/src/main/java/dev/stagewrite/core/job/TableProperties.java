@@ -1,6 +1,7 @@
 package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.CheckScope;
 import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
@@ -43,6 +44,14 @@ public final class TableProperties {
         .entrySet()
         .removeIf(check -> !check.getKey().startsWith(CHECK_PREFIX) || check.getValue().isEmpty());
     return mode == WriteMode.COMPACT ? List.of() : List.copyOf(checks.values());
+  }
+
+  /** Returns {@code changes} with the scopes of the stored checks that the job runs. */
+  public static Map<String, String> addCheckScopes(
+      Optional<TableHead> head, Map<String, String> changes, WriteMode mode, CheckScope jobScope) {
+    return mode == WriteMode.COMPACT
+        ? new TreeMap<>(changes)
+        : StoredChecks.recordScopes(head.map(TableHead::metadata).orElse(null), changes, jobScope);
   }
 
   /** Refuses a change that no commit could apply. An empty value removes its property. */

@@ -45,4 +45,9 @@ public enum WriteMode {
                     "Mode '%s' is invalid: expected overwrite, append, overwrite-partitions or upsert",
                     text));
   }
+
+  /** Returns whether the name {@code t} in a check has every row of the new version. */
+  public boolean checksWholeVersion() {
+    return this == OVERWRITE || this == DELETE || this == COMPACT;
+  }
 }

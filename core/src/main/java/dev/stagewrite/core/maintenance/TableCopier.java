@@ -139,7 +139,7 @@ public final class TableCopier {
             head.metadata(),
             target.getLayout().root(),
             uri -> resolveFile(target, uri).uri(),
-            StoredChecks.recordFormerName(head.metadata(), target.getLocation()));
+            StoredChecks.recordFormerNames(head.metadata()));
     checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
     if (previous == null || !previous.pointerValue().equals(head.pointerValue())) {
       target.writeFile(metadataFile, metadata);

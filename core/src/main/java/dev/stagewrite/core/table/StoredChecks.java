@@ -1,25 +1,32 @@
 package dev.stagewrite.core.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.core.storage.Location;
-import java.nio.charset.StandardCharsets;
-import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** What keeps a table's stored checks in force for earlier releases and in its copies. */
+/**
+ * The checks in a table's properties. Each keeps the {@link CheckScope} of the job that stored it.
+ */
 public final class StoredChecks {
   /** With a name, the table property that holds the SQL of a check. */
   public static final String PROPERTY_PREFIX = "stagewrite.check.";
 
   /** Ends a pointer value that earlier releases refuse. Release 0.1.0 would not run the checks. */
   public static final String POINTER_SUFFIX = "-c";
+
+  /** With a digest of a check's SQL, the table property that holds the check's scope. */
+  public static final String SCOPE_PROPERTY_PREFIX = "stagewrite.check-scope.";
 
   private static final String FORMER_NAMES_PROPERTY = "stagewrite.former-names";
 
@@ -42,70 +49,76 @@ public final class StoredChecks {
     return hasSuffix ? POINTER_SUFFIX : "";
   }
 
-  /** Returns the property changes with which the checks of a copy at {@code target} find it. */
-  public static Map<String, String> recordFormerName(TableMetadata source, Location target) {
-    String name = Location.parse(source.location()).getName();
-    if (name.equalsIgnoreCase(target.getName())
-        || selectChecks(source.properties()).values().stream()
-            .noneMatch(sql -> containsName(sql, name))) {
-      return Map.of();
+  /**
+   * Returns the scope of {@code sql} in a job with {@code jobScope}, on a table with {@code
+   * metadata}.
+   */
+  public static CheckScope findScope(
+      @Nullable TableMetadata metadata, String sql, CheckScope jobScope) {
+    if (metadata == null || !selectChecks(metadata.properties()).containsValue(sql)) {
+      return jobScope;
     }
-    Set<String> names = readFormerNames(source);
-    names.add(name);
-    return Map.of(
-        FORMER_NAMES_PROPERTY, new String(Json.encodeValue(names), StandardCharsets.UTF_8));
+    String storedScope = metadata.properties().get(formatScopeKey(sql));
+    if (storedScope != null) {
+      return Json.decodeValue(storedScope.getBytes(UTF_8), CheckScope.class);
+    }
+    // An earlier release or another engine stored the check, under any name that the table has had.
+    Set<String> tableNames = listFormerNames(metadata);
+    tableNames.addAll(jobScope.tableNames());
+    return new CheckScope(List.copyOf(tableNames), jobScope.inputNames());
   }
 
   /**
-   * Returns the names of the tables that this one was copied from, and those under which jobs were
-   * committed to it in a catalog, which can include its present name. The set ignores case.
+   * Returns a job's property {@code changes}, and those with which exactly the checks that remain
+   * stored have a scope. A scope in {@code changes} is kept.
    */
-  public static Set<String> readFormerNames(TableMetadata metadata) {
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    Collections.addAll(
-        names,
-        Json.decodeValue(
-            metadata.property(FORMER_NAMES_PROPERTY, "[]").getBytes(StandardCharsets.UTF_8),
-            String[].class));
-    JobProperties.listStatePaths(metadata).forEach(path -> names.add(getLastSegment(path)));
-    return names;
+  public static Map<String, String> recordScopes(
+      @Nullable TableMetadata metadata, Map<String, String> changes, CheckScope jobScope) {
+    Map<String, String> properties = metadata == null ? Map.of() : metadata.properties();
+    Map<String, String> checks = selectChecks(properties);
+    checks.putAll(selectChecks(changes));
+    checks.values().removeIf(String::isEmpty);
+    Map<String, String> allChanges = new TreeMap<>();
+    properties.keySet().stream()
+        .filter(key -> key.startsWith(SCOPE_PROPERTY_PREFIX))
+        .forEach(key -> allChanges.put(key, ""));
+    for (String sql : checks.values()) {
+      String key = formatScopeKey(sql);
+      allChanges.put(key, new String(Json.encodeValue(findScope(metadata, sql, jobScope)), UTF_8));
+      allChanges.remove(key, properties.get(key));
+    }
+    allChanges.putAll(changes);
+    return allChanges;
+  }
+
+  private static String formatScopeKey(String sql) {
+    return SCOPE_PROPERTY_PREFIX + Digests.computeSha256(sql.getBytes(UTF_8));
   }
 
   /**
-   * Returns whether a stored check may use {@code name} for its table without a record of that: it
-   * is the name of the table's directory, which a rename in a catalog keeps, or of a table whose
-   * properties another engine copied. That ends with the first commit that records a name.
+   * Returns the property changes with which the checks without a scope find a copy of the table.
    */
-  public static boolean isPossibleFormerName(TableMetadata metadata, String name) {
-    return JobProperties.listStatePaths(metadata).isEmpty()
-        && Stream.concat(
-                Stream.of(DIRECTORY_SUFFIX.matcher(metadata.location()).replaceFirst("")),
-                JobProperties.decodeStatePaths(metadata).stream())
-            .map(StoredChecks::getLastSegment)
-            .anyMatch(name::equalsIgnoreCase);
-  }
-
-  private static String getLastSegment(String path) {
-    return path.substring(path.lastIndexOf('/') + 1);
-  }
-
-  /** Returns whether {@code sql} is a stored check of the table. */
-  public static boolean isStoredCheck(TableMetadata metadata, String sql) {
-    return selectChecks(metadata.properties()).containsValue(sql);
+  public static Map<String, String> recordFormerNames(TableMetadata source) {
+    return selectChecks(source.properties()).values().stream()
+            .map(StoredChecks::formatScopeKey)
+            .allMatch(source.properties()::containsKey)
+        ? Map.of()
+        : Map.of(
+            FORMER_NAMES_PROPERTY, new String(Json.encodeValue(listFormerNames(source)), UTF_8));
   }
 
   /**
-   * Returns whether {@code sql} has {@code name} in any letter case, other than as part of a longer
-   * identifier. A match need not be a table reference.
+   * Returns the names of the tables that this one was copied from, those under which release 0.3.0
+   * committed to it in a catalog, and that of its directory, which a rename in a catalog keeps.
    */
-  public static boolean containsName(String sql, String name) {
-    return Stream.of(name, name.replace("\"", "\"\""), name.replace("'", "''"))
-        .map(
-            spelling ->
-                Pattern.compile(
-                    "(?<![A-Za-z0-9_])" + Pattern.quote(spelling) + "(?![A-Za-z0-9_])",
-                    Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE))
-        .anyMatch(pattern -> pattern.matcher(sql).find());
+  private static Set<String> listFormerNames(TableMetadata metadata) {
+    return Stream.concat(
+            Stream.of(DIRECTORY_SUFFIX.matcher(metadata.location()).replaceFirst("")),
+            Stream.of(FORMER_NAMES_PROPERTY, "stagewrite.state-paths")
+                .map(key -> metadata.property(key, "[]").getBytes(UTF_8))
+                .flatMap(json -> Stream.of(Json.decodeValue(json, String[].class))))
+        .map(path -> path.substring(path.lastIndexOf('/') + 1))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static Map<String, String> selectChecks(Map<String, String> properties) {

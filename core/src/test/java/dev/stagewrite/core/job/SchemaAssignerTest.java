@@ -7,6 +7,7 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
@@ -58,6 +59,20 @@ class SchemaAssignerTest {
     assertThat(schema.columns())
         .extracting(Types.NestedField::fieldId)
         .containsExactly(5, 2, 1, 6, 7);
+  }
+
+  @Test
+  void overwriteKeepsPartitioningUnlessItIsRemoved() {
+    PartitionSpec spec =
+        commitSchema(OVERWRITE, EVENTS, "month(at)", "bucket(4, id)", "\"a, \"\"b\"\"\"");
+
+    assertThat(commitSchema(OVERWRITE, EVENTS)).isEqualTo(spec);
+    assertThatThrownBy(() -> commitSchema(OVERWRITE, EVENTS.select("id")))
+        .hasMessageContainingAll("'at' is not in the output", "--partition-by", "--unpartitioned");
+    String[] unpartitioned = SchemaAssigner.UNPARTITIONED.toArray(String[]::new);
+    assertThatThrownBy(() -> commitSchema(APPEND, EVENTS, unpartitioned))
+        .hasMessageContaining("cannot change the partitioning");
+    assertThat(commitSchema(OVERWRITE, EVENTS, unpartitioned).fields()).isEmpty();
   }
 
   @Test

@@ -39,7 +39,7 @@ class StoredChecksTest {
   }
 
   @Test
-  void copyRecordsNameThatChecksUse() {
+  void checkKeepsItsScopeInCopies() {
     commitProperties("first", Map.of(CHECK, "FROM Invoices WHERE amount < 0"));
     Table backup = Table.at(fixture.table.getEnvironment(), Location.parse("s3://backup/monday"));
     Table restored =
@@ -48,18 +48,26 @@ class StoredChecksTest {
     TableCopier.copyTable(fixture.table, backup);
     TableCopier.copyTable(backup, restored);
 
-    assertThat(StoredChecks.readFormerNames(restored.loadHead().metadata()))
-        .containsExactly("invoices");
+    assertThat(
+            StoredChecks.findScope(
+                restored.loadHead().metadata(),
+                "FROM Invoices WHERE amount < 0",
+                CheckScope.of("restored", List.of("invoices"))))
+        .isEqualTo(CheckScope.of("invoices", List.of()));
   }
 
   @Test
-  void copyRecordsNoNameThatIsPartOfAnotherIdentifier() {
-    commitProperties("first", Map.of(CHECK, "FROM t WHERE invoices_count < old_invoices"));
-    Table backup = Table.at(fixture.table.getEnvironment(), Location.parse("s3://backup/monday"));
+  void scopeIsRemovedWithItsCheck() {
+    commitProperties("first", Map.of(CHECK, "FROM t"));
+    commitProperties("second", Map.of(CHECK, "FROM base"));
+    assertThat(fixture.table.loadHead().metadata().properties().keySet())
+        .filteredOn(key -> key.startsWith(StoredChecks.SCOPE_PROPERTY_PREFIX))
+        .hasSize(1);
 
-    TableCopier.copyTable(fixture.table, backup);
+    commitProperties("third", Map.of(CHECK, ""));
 
-    assertThat(StoredChecks.readFormerNames(backup.loadHead().metadata())).isEmpty();
+    assertThat(fixture.table.loadHead().metadata().properties().keySet())
+        .noneMatch(key -> key.startsWith("stagewrite.check"));
   }
 
   private String commitProperties(String jobId, Map<String, String> properties) {

@@ -10,14 +10,12 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.commit.VersionChecker;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.Inspection;
-import dev.stagewrite.query.planner.CheckBinder;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,16 +67,9 @@ public final class CheckRunner implements VersionChecker {
     }
   }
 
-  /** Returns whether {@code check} has {@code base}, or a present or former name of the table. */
   private boolean mayDependOnHead(String check, Proposal proposal) {
-    Table table = job.getTable();
     Location file = proposal.metadataFile();
-    Predicate<String> isNamed = name -> StoredChecks.containsName(check, name);
-    return isNamed.test(CheckBinder.BASE_NAME)
-        || isNamed.test(table.getLocation().getName())
-        || StoredChecks.readFormerNames(
-                Table.parseMetadata(file, table.getStore().readObject(file)))
-            .stream()
-            .anyMatch(isNamed);
+    TableMetadata metadata = Table.parseMetadata(file, job.getTable().getStore().readObject(file));
+    return InspectedVersion.findScope(job, metadata, check).mayReadTable(check);
   }
 }

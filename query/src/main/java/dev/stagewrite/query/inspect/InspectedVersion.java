@@ -3,18 +3,18 @@ package dev.stagewrite.query.inspect;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.CheckScope;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.Inspection;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.guard.TruncatingCasts;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
-import dev.stagewrite.query.planner.CheckBinder;
+import dev.stagewrite.query.planner.CheckNames;
 import dev.stagewrite.query.source.IcebergSource;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.TruncatedSource;
@@ -22,9 +22,7 @@ import dev.stagewrite.query.source.UnprunedInputs;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -109,39 +107,41 @@ final class InspectedVersion {
    * Opens the tables that {@code sql} names, which is the possibly normalized {@code requestSql}.
    */
   Map<String, InputSource> openSources(Engine engine, String sql, String requestSql) {
-    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    names.addAll(PlanJson.parseSql(engine, sql).findValuesAsText("table_name"));
     Map<String, InputSource> sources = new TreeMap<>();
-    boolean isStoredCheck = StoredChecks.isStoredCheck(metadata, requestSql);
-    Set<String> formerNames = StoredChecks.readFormerNames(metadata);
-    for (String name : names) {
-      // A former name precedes an input only in a stored check, where it was the table's name.
-      boolean isFormerName = formerNames.contains(name);
-      openSource(name, isFormerName && isStoredCheck)
-          .or(() -> isFormerName ? openSource(name, true) : Optional.empty())
-          .ifPresent(source -> sources.put(name, source));
+    if (job == null) {
+      CheckNames.listTableNames(engine, sql).stream()
+          .filter(
+              name ->
+                  name.equalsIgnoreCase(PinnedInput.TABLE_NAME)
+                      || name.equalsIgnoreCase(table.getLocation().getName()))
+          .forEach(name -> sources.put(name, openSnapshot(name, snapshot)));
+    } else {
+      CheckNames.resolveNames(
+              engine, sql, findScope(job, metadata, requestSql), job.getPlan().mode())
+          .forEach((name, meaning) -> sources.put(name, openSource(job, name, meaning)));
     }
     TruncatedSource.truncateColumns(
         sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, sql, inputs));
     return sources;
   }
 
-  private Optional<InputSource> openSource(String name, boolean isTableAlias) {
-    boolean isResult = name.equalsIgnoreCase(PinnedInput.TABLE_NAME);
-    if (isResult && job != null && ResultFiles.hasResult(job)) {
-      return Optional.of(new FilteredSource(openSnapshot(name, snapshot), resultFilter));
-    }
-    if (isResult || name.equalsIgnoreCase(table.getLocation().getName()) || isTableAlias) {
-      return Optional.of(openSnapshot(name, snapshot));
-    }
-    if (job == null) {
-      return Optional.empty();
-    }
-    Optional<InputSource> input = new UnprunedInputs(job).openInput(name);
-    if (input.isPresent() || !name.equalsIgnoreCase(CheckBinder.BASE_NAME)) {
-      return input;
-    }
-    return Optional.of(openBase(name));
+  /**
+   * Returns the scope of {@code sql} as a check of {@code job}, whose version has {@code metadata}.
+   */
+  static CheckScope findScope(Job job, TableMetadata metadata, String sql) {
+    return StoredChecks.findScope(
+        metadata,
+        sql,
+        CheckScope.of(job.getTable().getLocation().getName(), new UnprunedInputs(job).listNames()));
+  }
+
+  private InputSource openSource(Job inspectedJob, String name, CheckScope.Meaning meaning) {
+    return switch (meaning) {
+      case RESULT -> new FilteredSource(openSnapshot(name, snapshot), resultFilter);
+      case VERSION -> openSnapshot(name, snapshot);
+      case BASE -> openBase(name);
+      case INPUT -> CheckNames.requireInput(name, new UnprunedInputs(inspectedJob).openInput(name));
+    };
   }
 
   private InputSource openBase(String name) {

@@ -2,6 +2,7 @@ package dev.stagewrite.query.planner;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.TableProperties;
+import dev.stagewrite.core.table.CheckScope;
 import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
@@ -22,12 +23,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 
 /** Refuses an invalid check before any batch runs; it would prevent the job from committing. */
-public final class CheckBinder {
-  /** The name under which a check sees the version that the job would replace. */
-  public static final String BASE_NAME = "base";
-
+final class CheckBinder {
   private CheckBinder() {}
 
   static void bindChecks(
@@ -36,78 +35,44 @@ public final class CheckBinder {
       Optional<TableHead> head,
       Schema schema,
       Map<String, InputSource> inputs) {
-    List<String> storedChecks =
-        TableProperties.listChecks(head, request.properties(), request.mode());
     List<String> checks = new ArrayList<>(request.checks());
-    checks.addAll(storedChecks);
-    if (checks.isEmpty()) {
-      return;
-    }
-    Set<String> formerNames =
-        head.map(found -> StoredChecks.readFormerNames(found.metadata())).orElse(Set.of());
+    checks.addAll(TableProperties.listChecks(head, request.properties(), request.mode()));
+    TableMetadata metadata = head.map(TableHead::metadata).orElse(null);
+    Map<String, InputSource> inputsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    inputsByName.putAll(inputs);
     for (String check : checks) {
-      boolean isStored = storedChecks.contains(check);
-      boolean isInherited =
-          isStored
-              && head.filter(found -> StoredChecks.isStoredCheck(found.metadata(), check))
-                  .isPresent();
-      Map<String, List<Column>> schemas = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-      schemas.put(PinnedInput.TABLE_NAME, toColumns(schema));
-      schemas.put(request.table().getName(), toColumns(schema));
-      if (isInherited) {
-        formerNames.forEach(name -> schemas.put(name, toColumns(schema)));
-      }
-      Map<String, InputSource> visibleInputs = new HashMap<>(inputs);
-      visibleInputs.keySet().removeIf(schemas::containsKey);
-      visibleInputs.forEach((name, source) -> schemas.put(name, source.getColumns()));
-      schemas.putIfAbsent(
-          BASE_NAME, toColumns(head.map(found -> found.metadata().schema()).orElse(schema)));
-      formerNames.forEach(name -> schemas.putIfAbsent(name, toColumns(schema)));
+      CheckScope scope = StoredChecks.findScope(metadata, check, request.toCheckScope());
       try (Engine engine = session.openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
         SelectStatement statement = SelectStatement.parse(engine, check);
-        BoundQuery query =
-            new BoundQuery(
-                engine,
-                statement.withSql(EngineGuards.rewriteSql(engine, statement.sql(), schemas)),
-                schemas);
-        if (isInherited) {
-          refuseAmbiguousInput(
-              head.orElseThrow(), query.getScannedInputs(), visibleInputs.keySet());
-        }
-        query
-            .findColumnsRead()
+        Map<String, List<Column>> schemas = new TreeMap<>();
+        Map<String, InputSource> namedInputs = new HashMap<>();
+        CheckNames.resolveNames(engine, statement.sql(), scope, request.mode())
             .forEach(
-                (name, columns) -> {
-                  InputSource input = visibleInputs.get(name);
-                  if (input == null) {
-                    return;
-                  }
-                  if (isStored && formerNames.contains(name)) {
-                    throw StagewriteException.ofInvalidInput(
-                        "'%s' is both an input and a former name of the table, so a new stored check cannot read it. Rename the input",
-                        name);
-                  }
-                  input.checkColumns(columns);
-                });
+                (name, meaning) ->
+                    schemas.put(
+                        name,
+                        switch (meaning) {
+                          case RESULT, VERSION -> toColumns(schema);
+                          case BASE -> toColumns(metadata == null ? schema : metadata.schema());
+                          case INPUT -> {
+                            InputSource input =
+                                CheckNames.requireInput(
+                                    name, Optional.ofNullable(inputsByName.get(name)));
+                            namedInputs.put(name, input);
+                            yield input.getColumns();
+                          }
+                        }));
+        Map<String, Set<String>> columnsRead =
+            new BoundQuery(
+                    engine,
+                    statement.withSql(EngineGuards.rewriteSql(engine, statement.sql(), schemas)),
+                    schemas)
+                .findColumnsRead();
+        namedInputs.forEach(
+            (name, input) -> input.checkColumns(columnsRead.getOrDefault(name, Set.of())));
       } catch (StagewriteException e) {
         throw new StagewriteException(
             e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);
-      }
-    }
-  }
-
-  /** Refuses a stored check that reads no new row, but an input that may have its table's name. */
-  private static void refuseAmbiguousInput(
-      TableHead head, Set<String> scannedNames, Set<String> inputNames) {
-    if (!scannedNames.stream()
-        .allMatch(name -> inputNames.contains(name) || name.equals(BASE_NAME))) {
-      return;
-    }
-    for (String name : scannedNames) {
-      if (inputNames.contains(name) && StoredChecks.isPossibleFormerName(head.metadata(), name)) {
-        throw StagewriteException.ofInvalidInput(
-            "'%s' is an input and can be a former name of the table, which this stored check does not otherwise read. Store the check again with the table's present name, or with another name for the input",
-            name);
       }
     }
   }

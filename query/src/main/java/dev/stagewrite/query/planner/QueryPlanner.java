@@ -212,7 +212,7 @@ public final class QueryPlanner {
             () ->
                 SchemaAssigner.assignDefinition(
                     resultSchema,
-                    request.partitionBy(),
+                    request.listPartitionFields(),
                     request.mode(),
                     head,
                     /* checksNulls= */ true));
@@ -242,7 +242,8 @@ public final class QueryPlanner {
         graph.stages(),
         Json.MAPPER.valueToTree(graph.plan()),
         resolver.getAttachments(),
-        request.properties());
+        TableProperties.addCheckScopes(
+            head, request.properties(), request.mode(), request.toCheckScope()));
   }
 
   private static BoundQuery bindQuery(

@@ -12,6 +12,7 @@ import dev.stagewrite.core.table.Environment;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -23,6 +24,11 @@ public final class UnprunedInputs {
   public UnprunedInputs(Job job) {
     this.job = job;
     entries = InputInventory.find(job).map(InputInventory::inputs).orElse(Map.of());
+  }
+
+  /** Returns the names of the job's inputs. */
+  public Set<String> listNames() {
+    return entries.keySet();
   }
 
   /** Opens an input by its name in any letter case. Returns empty if the inventory lacks it. */

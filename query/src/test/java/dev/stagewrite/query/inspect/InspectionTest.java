@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,6 +35,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InspectionTest {
   private static final String SQL =
@@ -70,8 +73,10 @@ class InspectionTest {
   private Job stageJob(QueryRequest request) {
     Job job = new QueryPlanner(environment).openJob(request).job();
     try (BatchRunner runner = new BatchRunner(job, root)) {
-      IntStream.range(0, job.getPlan().batchCount())
-          .forEach(index -> runner.runBatch(index, () -> {}));
+      IntStream.range(0, job.getPlan().stages().size())
+          .forEach(
+              stageIndex ->
+                  JobRunner.runBatches(runner, JobRunner.resolveBatches(job, stageIndex)));
     }
     return job;
   }
@@ -330,7 +335,7 @@ class InspectionTest {
     table = Location.of(root.resolve("source/events"));
     createCheckingCommitter(
             stageJob(
-                createRequest("first", "SELECT id FROM events")
+                QueryRequest.of("first", table, "SELECT range AS id FROM range(30)", Map.of())
                     .withProperties(Map.of("stagewrite.check.unique", check))))
         .commitJob();
     Table source = Table.at(environment, table);
@@ -347,15 +352,72 @@ class InspectionTest {
     assertThatThrownBy(
             createCheckingCommitter(stageJob(partial.withChecks(List.of(check))))::commitJob)
         .hasMessageContainingAll("was not committed", "EXCEPT");
-    assertThatThrownBy(
-            () ->
-                stageJob(
-                    createRequest("ambiguous", "FROM events")
-                        .withProperties(Map.of("stagewrite.check.complete", check))))
-        .hasMessageContaining("both an input and a former name");
+    Job stored =
+        stageJob(
+            createRequest("stored", "FROM events WHERE id < 3")
+                .withProperties(Map.of("stagewrite.check.complete", check)));
+    assertThatThrownBy(createCheckingCommitter(stored)::commitJob)
+        .hasMessageContainingAll("was not committed", "EXCEPT");
     Job duplicate = stageJob(createRequest("duplicate", "FROM events").withMode(WriteMode.APPEND));
     assertThatThrownBy(createCheckingCommitter(duplicate)::commitJob)
         .hasMessageContainingAll("was not committed", "GROUP BY");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "events, events, Events",
+    "invoices, t, t",
+    "invoices, base, base",
+    "base, events, base",
+    "t, events, t"
+  })
+  void refusesCheckOfNameWithTwoMeanings(String tableName, String inputName, String name) {
+    QueryRequest request =
+        QueryRequest.of(
+                "first",
+                Location.of(root.resolve("silver").resolve(tableName)),
+                "FROM " + inputName + " WHERE id < 3",
+                Map.of(inputName, List.of(Location.of(root.resolve("events")))))
+            .withMode(WriteMode.APPEND);
+
+    assertThatThrownBy(
+            () -> stageJob(request.withChecks(List.of("FROM " + name + " WHERE id < 0"))))
+        .hasMessageContaining("The name '" + name + "' is ambiguous")
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.INVALID_INPUT);
+    Job job =
+        stageJob(
+            request.withChecks(
+                List.of(
+                    "SELECT (SELECT count(*) FROM job_result) AS a, (SELECT count(*) FROM job_version) AS b, (SELECT count(*) FROM job_base) AS c")));
+    assertThatThrownBy(createCheckingCommitter(job)::commitJob)
+        .hasMessageContaining("{\"a\":3,\"b\":3,\"c\":0}");
+  }
+
+  @Test
+  void deletePassesInputToStoredCheck() {
+    createCheckingCommitter(
+            stageJob(
+                createRequest("first", "FROM events")
+                    .withProperties(
+                        Map.of(
+                            "stagewrite.check.complete",
+                            "FROM events WHERE id < 5 EXCEPT FROM t"))))
+        .commitJob();
+    IntFunction<Committer> deleteRow =
+        id ->
+            createCheckingCommitter(
+                stageJob(
+                    createRequest("delete-" + id, "")
+                        .withMode(WriteMode.DELETE)
+                        .withWhere("id = " + id)));
+
+    assertThatThrownBy(() -> stageJob(QueryRequest.ofDelete("no-input", table, "id = 9")))
+        .hasMessageContaining("Pass --input events=LOCATION");
+    assertThatThrownBy(deleteRow.apply(1)::commitJob).hasMessageContaining("{\"id\":1}");
+    deleteRow.apply(9).commitJob();
+
+    assertThat(verifier.verifyTable(table, null, false).rowCount()).isEqualTo(29);
   }
 
   @Test

@@ -202,8 +202,6 @@ class CatalogCorrectionTest {
           .backend
           .buildTable(TableIdentifier.of("billing", "refunds"), invoices.schema())
           .withProperties(invoices.properties())
-          .withProperty(
-              "stagewrite.check.known", "FROM t WHERE id NOT IN (SELECT id FROM invoices)")
           .create();
       IntFunction<CommitResult> appender =
           id ->
@@ -213,6 +211,10 @@ class CatalogCorrectionTest {
                           Location.parse("iceberg://lake/billing/refunds"),
                           "SELECT " + id + " AS id, 0 AS amount",
                           Map.of("invoices", List.of(LOCATION)))
+                      .withProperties(
+                          Map.of(
+                              "stagewrite.check.known",
+                              "FROM t WHERE id NOT IN (SELECT id FROM invoices)"))
                       .withMode(WriteMode.APPEND));
 
       assertFailure(() -> appender.apply(-1), ErrorCode.VERIFICATION_MISMATCH, "NOT IN");
@@ -238,10 +240,13 @@ class CatalogCorrectionTest {
       Location input = Location.of(directory.resolve("input"));
       String property = "stagewrite.check.positive";
       runCheckedJob(QueryRequest.of("input", input, row, Map.of()));
-      runCheckedJob(
-          QueryRequest.of("first", LOCATION, row, Map.of())
-              .withProperties(Map.of(property, "FROM Invoices WHERE amount < 0")));
+      runCheckedJob(QueryRequest.of("first", LOCATION, row, Map.of()));
       invoices.refresh();
+      // Another engine, like an earlier release, stores no scope with a check.
+      invoices
+          .updateProperties()
+          .set(property, "FROM t WHERE id IN (SELECT id FROM Invoices WHERE amount < 0)")
+          .commit();
       TableIdentifier identifier = TableIdentifier.of("billing", "second");
       if (isCopy) {
         catalog
@@ -266,7 +271,7 @@ class CatalogCorrectionTest {
       assertFailure(
           () -> runCheckedJob(requests.apply("ambiguous")),
           ErrorCode.INVALID_INPUT,
-          "can be a former name");
+          "The name 'Invoices' is ambiguous");
       assertFailure(
           () ->
               runCheckedJob(

@@ -45,6 +45,25 @@ class CommandLineTest {
   }
 
   @Test
+  void collectsOnlyTableThatHasVersionOrJob() throws Exception {
+    assertRefusal(installation.runCommand("gc --table uncommitted"), 2, "No table at");
+    assertRefusal(
+        installation.runCommand("gc --table uncommitted --job-id first"), 2, "No table at");
+
+    installation
+        .runCommand("run --no-commit --table uncommitted --job-id first", "--sql", "SELECT 1 AS id")
+        .parseJson();
+
+    assertThat(
+            installation
+                .runCommand("gc --table uncommitted")
+                .parseJson()
+                .at("/activeJobs/0")
+                .asText())
+        .isEqualTo("first");
+  }
+
+  @Test
   void reportsEachRefusalWithItsExitCode() throws Exception {
     String job = " --table steps --job-id first";
     assertThat(
