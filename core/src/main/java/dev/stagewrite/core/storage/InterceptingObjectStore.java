@@ -45,6 +45,11 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public Optional<Duration> findObjectAge(Location location) {
+    return intercept(Operation.HEAD, location, store -> store.findObjectAge(location));
+  }
+
+  @Override
   public void readRange(
       Location location, @Nullable String etag, long offset, long length, RangeSink sink) {
     intercept(

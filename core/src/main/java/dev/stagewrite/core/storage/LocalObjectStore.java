@@ -22,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,25 @@ public final class LocalObjectStore implements ObjectStore {
   @Override
   public Optional<ObjectInfo> headObject(Location location) {
     return access("read", location, () -> describeFile(location.toPath()));
+  }
+
+  @Override
+  public Optional<Duration> findObjectAge(Location location) {
+    return access(
+        "read",
+        location,
+        () -> {
+          Instant modifiedAt = Files.getLastModifiedTime(location.toPath()).toInstant();
+          // A new file shows the clock of a network file system's server.
+          Path probe =
+              Files.createFile(
+                  location.toPath().resolveSibling(TEMPORARY_PREFIX + UUID.randomUUID()));
+          try {
+            return Duration.between(modifiedAt, Files.getLastModifiedTime(probe).toInstant());
+          } finally {
+            Files.deleteIfExists(probe);
+          }
+        });
   }
 
   @Override

@@ -58,6 +58,14 @@ public interface ObjectStore {
   Optional<ObjectInfo> headObject(Location location);
 
   /**
+   * Returns the time since an object was written, by the store's clock alone. S3 states whole
+   * seconds. Returns empty if the object does not exist, or the store has no clock.
+   */
+  default Optional<Duration> findObjectAge(Location location) {
+    return Optional.empty();
+  }
+
+  /**
    * Delivers exactly {@code length} bytes from {@code offset}. Throws {@link
    * ErrorCode#OBJECT_CHANGED} if the object is missing, is too short, or has an ETag other than a
    * non-null {@code etag}.

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +114,20 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 location,
                 Long.parseLong(getHeader(response, "Content-Length")),
                 getHeader(response, "ETag")));
+  }
+
+  @Override
+  public Optional<Duration> findObjectAge(Location location) {
+    return transport.sendCall(
+        S3Call.ofObject("HEAD", location).expectStatuses(404),
+        (response, body) -> computeAge(name -> getHeader(response, name)));
+  }
+
+  /** Returns an object's age from the headers of a response. */
+  static Duration computeAge(UnaryOperator<String> headerOfName) {
+    return Duration.between(
+        DateUtils.parseStandardDate(headerOfName.apply("Last-Modified")),
+        DateUtils.parseStandardDate(headerOfName.apply("Date")));
   }
 
   @Override

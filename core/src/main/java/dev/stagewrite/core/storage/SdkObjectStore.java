@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
@@ -79,22 +80,41 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
     if (location.getKey().isEmpty()) {
       return Optional.empty();
     }
+    return sendHead(
+        location,
+        response -> {
+          String etag = requireEtag(response.eTag());
+          return new ObjectInfo(location, response.contentLength(), etag);
+        });
+  }
+
+  @Override
+  public Optional<Duration> findObjectAge(Location location) {
+    return sendHead(
+        location,
+        response ->
+            S3ObjectStore.computeAge(
+                name ->
+                    response
+                        .sdkHttpResponse()
+                        .firstMatchingHeader(name)
+                        .orElseThrow(() -> StorageErrors.createMissingHeaderException(name))));
+  }
+
+  private <T> Optional<T> sendHead(Location location, Function<HeadObjectResponse, T> parser) {
     return transport.sendCall(
         "HEAD",
         location,
         0,
         Set.of(404),
-        (client, configuration) -> {
-          HeadObjectResponse response =
-              client.headObject(
-                  request ->
-                      request
-                          .overrideConfiguration(configuration)
-                          .bucket(location.getBucket())
-                          .key(location.getKey()));
-          String etag = requireEtag(response.eTag());
-          return new ObjectInfo(location, response.contentLength(), etag);
-        });
+        (client, configuration) ->
+            parser.apply(
+                client.headObject(
+                    request ->
+                        request
+                            .overrideConfiguration(configuration)
+                            .bucket(location.getBucket())
+                            .key(location.getKey()))));
   }
 
   @Override

@@ -3,11 +3,15 @@ package dev.stagewrite.core.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ObjectStore.Depth;
+import dev.stagewrite.core.testing.InMemoryObjectStore;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -63,6 +67,16 @@ public abstract class ObjectStoreContract {
                   .forEach(child -> names.add(prefix.relativize(child).orElseThrow() + "/"));
             });
     return names;
+  }
+
+  @Test
+  void reportsTheAgeOfAnObject() {
+    assumeFalse(getStore() instanceof InMemoryObjectStore, "The store has no clock");
+    Instant start = Instant.now();
+    putText("object", "text", WriteCondition.NONE);
+    Duration age = getStore().findObjectAge(getRoot().resolve("object")).orElseThrow();
+    assertThat(age).isBetween(Duration.ZERO, Duration.between(start, Instant.now()).plusSeconds(1));
+    assertThat(getStore().findObjectAge(getRoot().resolve("missing"))).isEmpty();
   }
 
   @Test
