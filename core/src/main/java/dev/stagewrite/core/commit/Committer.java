@@ -71,6 +71,7 @@ public final class Committer {
   private volatile String commitPhases = "";
   private volatile VersionChecker checker = this::refuseChecks;
   private volatile List<String> jobChecks;
+  private volatile @Nullable String contentDigest;
   private volatile boolean isCancelled;
   private volatile @Nullable AddedManifests statedManifests;
 
@@ -222,6 +223,11 @@ public final class Committer {
     jobChecks = List.copyOf(checks);
   }
 
+  /** Sets the {@link CommitResult#contentDigest} of a commit by this committer. */
+  public void setContentDigest(String digest) {
+    contentDigest = digest;
+  }
+
   /** Makes every commit of this committer fail that has not yet begun to store its intent. */
   public void cancelCommit() {
     isCancelled = true;
@@ -251,7 +257,8 @@ public final class Committer {
       checkConflicts(ranges, base, job.getPlan().baseVersion());
     }
     VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(job, ranges, AddedManifests.inheritId(job, ranges), base);
+        VersionBuilder.buildVersion(
+            job, ranges, AddedManifests.inheritId(job, ranges), base, contentDigest);
     StagingReader.getSmallRequestParallelism(job).forEach(listRequests(candidate), Runnable::run);
     return writeProposal(candidate, base);
   }
@@ -411,7 +418,8 @@ public final class Committer {
             collector.countRanges(),
             new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of(), List.of()));
     VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(job, ranges, AddedManifests.inheritId(job, ranges), base);
+        VersionBuilder.buildVersion(
+            job, ranges, AddedManifests.inheritId(job, ranges), base, contentDigest);
     int sizeBytes =
         candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
     LOGGER.debug(
@@ -438,7 +446,7 @@ public final class Committer {
     timer.endPhase("read");
     checkConflicts(ranges, base, baseVersion);
     VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(job, ranges, chooseManifests(ranges), base);
+        VersionBuilder.buildVersion(job, ranges, chooseManifests(ranges), base, contentDigest);
     List<Runnable> requests = listRequests(candidate);
     TableHead head = base.head();
     if (head != null && !head.hasPointerRecord()) {

@@ -58,7 +58,11 @@ final class VersionBuilder {
    * removes some files or merges manifests, or whose table is in a catalog.
    */
   static Candidate buildVersion(
-      Job job, List<RangeRecord> ranges, AddedManifests added, CommitBase base) {
+      Job job,
+      List<RangeRecord> ranges,
+      AddedManifests added,
+      CommitBase base,
+      @Nullable String contentDigest) {
     Table table = job.getTable();
     TableHead head = base.head();
     Schema schema =
@@ -91,7 +95,8 @@ final class VersionBuilder {
                         .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
                     inherited.manifests().stream())
                 .toList());
-    CommitResult result = createResult(job, ranges, base, manifests, version);
+    CommitResult result =
+        createResult(job, ranges, base, manifests, version).withContentDigest(contentDigest);
     Snapshot parent = CommitBase.getParent(job, head);
     // A catalog accepts a snapshot without a parent under a used sequence number (rule 20).
     Long parentId =

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.TableHead;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.iceberg.Snapshot;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param removedRowCount the rows of the previous version that the job replaced; null if release
  *     0.1.0 published it
+ * @param contentDigest identifies the added rows, in a form that the producer defines; null unless
+ *     it stated one
  */
 public record CommitResult(
     String jobId,
@@ -23,10 +26,30 @@ public record CommitResult(
     long rowCount,
     long fileCount,
     long sizeBytes,
-    @Nullable Long removedRowCount) {
+    @Nullable Long removedRowCount,
+    @Nullable String contentDigest) {
   // A full overwrite has no parent, so Iceberg's deleted-records does not apply to it.
   private static final String REMOVED_ROW_COUNT_PROPERTY = "stagewrite.removed-row-count";
   private static final String BATCH_COUNT_PROPERTY = "stagewrite.batch-count";
+  private static final String CONTENT_DIGEST_PROPERTY = "stagewrite.content-digest";
+
+  /** Creates a result without a content digest. */
+  public CommitResult(
+      String jobId,
+      long version,
+      int batchCount,
+      long rowCount,
+      long fileCount,
+      long sizeBytes,
+      @Nullable Long removedRowCount) {
+    this(jobId, version, batchCount, rowCount, fileCount, sizeBytes, removedRowCount, null);
+  }
+
+  /** Returns a copy with {@code digest}. */
+  public CommitResult withContentDigest(@Nullable String digest) {
+    return new CommitResult(
+        jobId, version, batchCount, rowCount, fileCount, sizeBytes, removedRowCount, digest);
+  }
 
   /** Reads the result from the summary of the job's snapshot. */
   public static CommitResult of(Snapshot snapshot) {
@@ -39,7 +62,8 @@ public record CommitResult(
         Long.parseLong(property.apply("added-records")),
         Long.parseLong(property.apply("added-data-files")),
         Long.parseLong(property.apply("added-files-size")),
-        removedRowCount == null ? null : Long.valueOf(removedRowCount));
+        removedRowCount == null ? null : Long.valueOf(removedRowCount),
+        snapshot.summary().get(CONTENT_DIGEST_PROPERTY));
   }
 
   /** Reads the result of a job of which {@link TableHead#hasPublished} is true. */
@@ -57,18 +81,24 @@ public record CommitResult(
 
   /** Returns the snapshot summary properties that {@link #of} reads. */
   public Map<String, String> toSummary() {
-    return Map.of(
-        TableHead.JOB_ID_PROPERTY,
-        jobId,
-        BATCH_COUNT_PROPERTY,
-        String.valueOf(batchCount),
-        "added-records",
-        String.valueOf(rowCount),
-        "added-data-files",
-        String.valueOf(fileCount),
-        "added-files-size",
-        String.valueOf(sizeBytes),
-        REMOVED_ROW_COUNT_PROPERTY,
-        String.valueOf(requireNonNull(removedRowCount)));
+    Map<String, String> summary =
+        new HashMap<>(
+            Map.of(
+                TableHead.JOB_ID_PROPERTY,
+                jobId,
+                BATCH_COUNT_PROPERTY,
+                String.valueOf(batchCount),
+                "added-records",
+                String.valueOf(rowCount),
+                "added-data-files",
+                String.valueOf(fileCount),
+                "added-files-size",
+                String.valueOf(sizeBytes),
+                REMOVED_ROW_COUNT_PROPERTY,
+                String.valueOf(requireNonNull(removedRowCount))));
+    if (contentDigest != null) {
+      summary.put(CONTENT_DIGEST_PROPERTY, contentDigest);
+    }
+    return summary;
   }
 }
