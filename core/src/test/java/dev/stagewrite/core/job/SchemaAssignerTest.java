@@ -171,7 +171,10 @@ class SchemaAssignerTest {
     PartitionSpec second = commitSchema(OVERWRITE, EVENTS, "hour(at)", "id");
     assertThat(second.specId()).isEqualTo(1);
     assertThat(second.fields()).extracting(PartitionField::fieldId).containsExactly(1001, 1000);
-    assertThat(commitSchema(OVERWRITE, EVENTS).specId()).isEqualTo(2);
+    assertThat(
+            commitSchema(OVERWRITE, EVENTS, SchemaAssigner.UNPARTITIONED.toArray(String[]::new))
+                .specId())
+        .isEqualTo(2);
     assertThat(commitSchema(OVERWRITE, EVENTS, "id").specId()).isZero();
   }
 

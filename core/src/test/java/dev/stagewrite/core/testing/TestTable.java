@@ -157,7 +157,11 @@ public final class TestTable {
             jobId,
             mode,
             rows.length,
-            rows.length > 0 && rows[0].contains(":") ? new String[] {"region"} : new String[0]);
+            rows.length > 0 && rows[0].contains(":")
+                ? new String[] {"region"}
+                : mode == WriteMode.OVERWRITE
+                    ? SchemaAssigner.UNPARTITIONED.toArray(String[]::new)
+                    : new String[0]);
     for (int index = 0; index < rows.length; index++) {
       stageBatch(job, index, rows[index]);
     }

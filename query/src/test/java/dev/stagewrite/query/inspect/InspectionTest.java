@@ -104,7 +104,8 @@ class InspectionTest {
         createRequest("partitioned", "SELECT id % 4 AS a, id AS b FROM events")
             .withPartitionBy(List.of("a")));
     publishJob(createRequest("permuted", "SELECT id % 4 AS a, 29 - id AS b FROM events"));
-    publishJob(createRequest("empty", "SELECT id FROM events WHERE id < 0"));
+    publishJob(
+        createRequest("empty", "SELECT id FROM events WHERE id < 0").withUnpartitioned(true));
     List<VerificationReport> reports =
         LongStream.rangeClosed(1, 4)
             .mapToObj(version -> verifier.verifyTable(table, version, true).requireValid())
