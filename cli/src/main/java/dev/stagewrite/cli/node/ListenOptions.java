@@ -22,6 +22,7 @@ final class ListenOptions {
   private String host = "127.0.0.1";
 
   ServerSettings toSettings(int port) {
+    NetworkExposure.requireEncryption(host, System.getenv());
     return ServerSettings.fromVariables(host, port, System.getenv());
   }
 
@@ -47,7 +48,8 @@ final class ListenOptions {
    * path outside {@code warehouse}.
    */
   Map<String, String> getDefaultVariables(@Nullable Location warehouse) {
-    if (System.getenv(ObjectStores.ALLOWED_LOCATIONS_VARIABLE) != null || isLoopback()) {
+    if (System.getenv(ObjectStores.ALLOWED_LOCATIONS_VARIABLE) != null
+        || NetworkExposure.isLoopback(host)) {
       return Map.of();
     }
     String entries = ObjectStores.ALL_BUCKETS;
@@ -67,14 +69,6 @@ final class ListenOptions {
     Map<String, String> variables = new HashMap<>(System.getenv());
     variables.putAll(defaultVariables);
     return Environment.fromVariables(variables);
-  }
-
-  private boolean isLoopback() {
-    try {
-      return InetAddress.getByName(host).isLoopbackAddress();
-    } catch (UnknownHostException e) {
-      return false;
-    }
   }
 
   /** Blocks until the process is told to stop, and runs {@code stopAction} before it exits. */

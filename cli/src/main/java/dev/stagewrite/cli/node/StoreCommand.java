@@ -86,6 +86,10 @@ public final class StoreCommand implements Callable<Integer> {
     if (peers.isEmpty() != (nodeIndex == null)) {
       throw StagewriteException.ofInvalidInput("--peers and --node-index must be given together");
     }
+    NetworkExposure.requireEncryption(host, System.getenv());
+    if (peers.size() > 1) {
+      NetworkExposure.requirePeerSecret(host, System.getenv());
+    }
     try {
       return new StoreNode(
           directory,

@@ -7,6 +7,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.ObjectStores;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,5 +30,34 @@ class DefaultAccessTest {
     assertThat(getDefaultVariables("0.0.0.0", Location.parse("s3://warehouse")))
         .containsValue("s3://");
     assertThat(getDefaultVariables("127.0.0.1", warehouse)).isEmpty();
+  }
+
+  @Test
+  void nodeBeyondLoopbackNeedsTlsOrTrustedNetwork() {
+    NetworkExposure.requireEncryption("127.0.0.1", Map.of());
+    NetworkExposure.requireEncryption("0.0.0.0", Map.of("STAGEWRITE_TLS_CERTIFICATE", "node.pem"));
+    NetworkExposure.requireEncryption("0.0.0.0", Map.of("STAGEWRITE_TRUSTED_NETWORK", "true"));
+
+    assertThatThrownBy(
+            () ->
+                NetworkExposure.requireEncryption(
+                    "0.0.0.0", Map.of("STAGEWRITE_TRUSTED_NETWORK", "false")))
+        .hasMessageContainingAll("STAGEWRITE_TLS_CERTIFICATE", "STAGEWRITE_TRUSTED_NETWORK=true");
+  }
+
+  @Test
+  void storeBeyondLoopbackNeedsItsOwnPeerSecret() {
+    NetworkExposure.requirePeerSecret("127.0.0.1", Map.of());
+    NetworkExposure.requirePeerSecret(
+        "0.0.0.0", Map.of("STAGEWRITE_PEER_SECRET", "peer", "AWS_SECRET_ACCESS_KEY", "client"));
+
+    for (String secret : List.of("", "client")) {
+      assertThatThrownBy(
+              () ->
+                  NetworkExposure.requirePeerSecret(
+                      "0.0.0.0",
+                      Map.of("STAGEWRITE_PEER_SECRET", secret, "AWS_SECRET_ACCESS_KEY", "client")))
+          .hasMessageContaining("needs STAGEWRITE_PEER_SECRET");
+    }
   }
 }

@@ -89,10 +89,10 @@ final class S3Handler implements Handler<HttpServerRequest> {
   }
 
   private Future<Long> serveRequest(S3Request request, S3Operation operation, Signature signature) {
+    if (!signature.isWriter()) {
+      ReaderPolicy.checkAccess(operation, request.getKey());
+    }
     if (operation.isWrite()) {
-      if (!signature.isWriter()) {
-        throw S3Error.ACCESS_DENIED.createException("The access key may only read");
-      }
       request.getHttp().pause();
     }
     Future<Void> admission = faults.admitRequest(request, operation);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * and, during a rotation, a secondary one.
  *
  * @param port the port, or 0 for any free port
- * @param readerKeys key pairs that may only read and list
+ * @param readerKeys key pairs that {@link ReaderPolicy} limits
  * @param adminTokens bearer tokens for all of {@code /_admin}
  * @param metricsTokens bearer tokens for health and metrics only
  * @param tls the certificate; without one, the port speaks plain HTTP

@@ -317,12 +317,14 @@ class ObjectApiTest extends ServerFixture {
 
   @Test
   void checksCredentials() {
-    putText("key", "text");
+    putText("table/data/0.parquet", "text");
     try (S3Client reader = buildClient("reader", "reader-secret").build();
         S3Client unknown = buildClient("nobody", "writer-secret").build();
         S3Client wrong = buildClient("writer", "reader-secret").build()) {
       assertThat(
-              reader.getObjectAsBytes(request -> request.bucket(BUCKET).key("key")).asUtf8String())
+              reader
+                  .getObjectAsBytes(request -> request.bucket(BUCKET).key("table/data/0.parquet"))
+                  .asUtf8String())
           .isEqualTo("text");
       assertThat(reader.listObjectsV2(request -> request.bucket(BUCKET)).keyCount()).isEqualTo(1);
       assertError(
@@ -336,6 +338,40 @@ class ObjectApiTest extends ServerFixture {
               reader.putObject(request -> request.bucket(BUCKET).key("key"), RequestBody.empty()));
       assertError(403, "InvalidAccessKeyId", () -> unknown.listBuckets());
       assertError(403, "SignatureDoesNotMatch", () -> wrong.listBuckets());
+    }
+  }
+
+  @Test
+  void readerKeyReadsOnlyFilesOfTables() {
+    try (S3Client reader = buildClient("reader", "reader-secret").build()) {
+      for (String key :
+          List.of(
+              "t/metadata/version-hint.text",
+              "t/metadata/00001-a.metadata.json",
+              "t/metadata/job/snap-1.avro",
+              "t/data/job/0a/0.parquet",
+              "t/_pointers/1")) {
+        putText(key, "text");
+        assertThat(
+                reader.getObjectAsBytes(request -> request.bucket(BUCKET).key(key)).asUtf8String())
+            .isEqualTo("text");
+      }
+      for (String key :
+          List.of(
+              "t/_jobs/job/plans/a/plan",
+              "data/t/_jobs/job/plans/a/attachment-rows.parquet",
+              "t/_jobs/metadata/proposals/a.json",
+              "t/_states/data/state",
+              "t/_pointers/jobs/job.state",
+              "t/_exchange/data/0-1/0a/0-a-0",
+              "data/_cluster/lease",
+              "raw/events/0.parquet")) {
+        putText(key, "text");
+        assertError(
+            403,
+            "AccessDenied",
+            () -> reader.getObjectAsBytes(request -> request.bucket(BUCKET).key(key)));
+      }
     }
   }
 
