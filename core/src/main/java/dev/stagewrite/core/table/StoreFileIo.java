@@ -27,7 +27,8 @@ public final class StoreFileIo implements FileIO {
         });
   }
 
-  StoreFileIo(Function<Location, byte[]> reader) {
+  /** Takes the content of each file from {@code reader}, which must have verified it. */
+  public StoreFileIo(Function<Location, byte[]> reader) {
     this.reader = reader;
   }
 

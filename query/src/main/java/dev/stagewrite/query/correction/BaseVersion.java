@@ -7,7 +7,6 @@ import dev.stagewrite.core.job.BaseFiles;
 import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ColumnBounds;
-import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.engine.Column;
@@ -20,12 +19,10 @@ import dev.stagewrite.query.plan.RemovalSink;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.source.IcebergSource;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.util.PartitionMap;
@@ -82,7 +79,7 @@ public final class BaseVersion {
     PartitionMap<List<InputFile>> filesByPartition =
         PartitionMap.create(head.metadata().specsById());
     List<List<InputFile>> partitions = new ArrayList<>();
-    Map<String, DataFileChecksums> checksums = readChecksums(entries.values());
+
     for (InputFile file : input.files()) {
       DataFile entry =
           requireNonNull(
@@ -93,8 +90,7 @@ public final class BaseVersion {
       if (partition.isEmpty()) {
         partitions.add(partition);
       }
-      Integer crc32c = requireNonNull(checksums.get(entry.manifestLocation())).getCrc32c(entry);
-      partition.add(file.withVerification(crc32c, crc32c == null ? entry.recordCount() : null));
+      partition.add(file.withRowCount(entry.recordCount()));
     }
     List<long[]> idsAndHashes =
         engine.query(
@@ -148,23 +144,5 @@ public final class BaseVersion {
     BaseFiles.scanFiles(table, head, rewrite, head.metadata().schema())
         .forEach(task -> entries.put(Location.parse(task.file().location()), task.file()));
     return entries;
-  }
-
-  /** Returns the checksums in the manifests of {@code entries}, by manifest path. */
-  private Map<String, DataFileChecksums> readChecksums(Collection<DataFile> entries) {
-    Map<String, DataFileChecksums> checksums = new ConcurrentHashMap<>();
-    table
-        .getEnvironment()
-        .parallelism()
-        .forEach(
-            entries.stream().map(DataFile::manifestLocation).distinct().toList(),
-            path -> {
-              Location manifest = Location.parse(path);
-              checksums.put(
-                  path,
-                  DataFileChecksums.read(
-                      table.getStore(), manifest, table.getStore().readObject(manifest)));
-            });
-    return checksums;
   }
 }

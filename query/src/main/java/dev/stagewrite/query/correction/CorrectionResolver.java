@@ -199,7 +199,7 @@ public final class CorrectionResolver {
   private List<BatchDescription> divideSearch(List<BaseFile> files) {
     return divideFiles(
         BaseVersion.INPUT_NAME,
-        files.stream().map(base -> base.file().withVerification(null, null)).toList(),
+        files.stream().map(base -> base.file().withRowCount(null)).toList(),
         SEARCH_BATCH_BYTES,
         1);
   }

@@ -78,7 +78,7 @@ final class SortBoundsReader implements AutoCloseable {
 
   /** The first and last row groups of a sorted file hold its extremes, unless they have NULLs. */
   private BaseFile.EncodedBounds readFileBounds(InputFile pinned) {
-    InputFile file = pinned.withVerification(null, null).withDeletes(null);
+    InputFile file = pinned.withRowCount(null).withDeletes(null);
     int groupCount =
         FooterCache.getFooter(environment.store(), file.location(), file.etag(), file.sizeBytes())
             .getMetadata()

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.encoder;
 
+import dev.stagewrite.core.storage.Payload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
@@ -43,6 +45,10 @@ final class ColumnChunk {
 
   List<ByteBuffer> getBuffers() {
     return buffers;
+  }
+
+  int computeCrc32c() {
+    return Payload.of(buffers).getCrc32c();
   }
 
   void addBounds(ValueBuffer values) {
@@ -90,6 +96,9 @@ final class ColumnChunk {
   }
 
   private long addPage(int index, PageHeader header, byte[] frame) {
+    CRC32 checksum = new CRC32();
+    checksum.update(frame);
+    header.setCrc((int) checksum.getValue());
     ByteArrayOutputStream encodedHeader = new ByteArrayOutputStream();
     try {
       Util.writePageHeader(header, encodedHeader);

@@ -59,7 +59,7 @@ public final class PageCopier {
   /** A column of the table, and its chunk in each row group. */
   private record CopiedColumn(LeafColumn leaf, List<Chunk> chunks) {}
 
-  /** A column chunk that consists of PLAIN data pages of version 1, compressed with zstd. */
+  /** A column chunk that consists of PLAIN data pages of version 1, with zstd and checksums. */
   record Chunk(
       ColumnMetaData metadata, int pageCount, long uncompressedBytes, long smallPageRowCount) {}
 
@@ -209,6 +209,7 @@ public final class PageCopier {
       PageHeader header = pages.readHeader();
       // The fetcher may have overwritten a header's statistics with padding.
       if (header.getType() != PageType.DATA_PAGE
+          || !header.isSetCrc()
           || !header.isSetData_page_header()
           || header.getData_page_header().isSetStatistics()
           || header.getData_page_header().getEncoding() != Encoding.PLAIN

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.Release;
 import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.core.job.ParquetChecksums;
 import dev.stagewrite.core.storage.Payload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,6 +33,7 @@ final class ParquetFileBuilder {
   private final List<ColumnStatistics> statistics;
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<ByteBuffer> buffers = new ArrayList<>(List.of(ByteBuffer.wrap(MAGIC)));
+  private final List<Integer> chunkChecksums = new ArrayList<>();
   private long offset = MAGIC.length;
   private long rowCount;
 
@@ -57,6 +59,7 @@ final class ParquetFileBuilder {
           rowGroup.getTotal_byte_size() + metadata.getTotal_uncompressed_size());
       statistics.get(index).addStatistics(chunk.getStatistics());
       buffers.addAll(chunk.getBuffers());
+      chunkChecksums.add(chunk.computeCrc32c());
       offset += metadata.getTotal_compressed_size();
     }
     rowGroups.add(rowGroup.setTotal_compressed_size(offset - rowGroup.getFile_offset()));
@@ -77,13 +80,15 @@ final class ParquetFileBuilder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    buffers.add(
+    ByteBuffer tail =
         ByteBuffer.allocate(footer.size() + 8)
             .order(ByteOrder.LITTLE_ENDIAN)
             .put(footer.toByteArray())
             .putInt(footer.size())
             .put(MAGIC)
-            .flip());
+            .flip();
+    buffers.add(ParquetChecksums.encodeBlock(chunkChecksums, tail));
+    buffers.add(tail);
     return new EncodedFile(
         Payload.of(buffers),
         new FileMetrics(

@@ -3,6 +3,7 @@ package dev.stagewrite.query.fetch;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -154,26 +155,15 @@ public final class InputFetcher {
   }
 
   /**
-   * A copy of a damaged file would get a valid checksum of its own. Of the batches that share a
-   * file's row groups, that of the first one reads the whole file.
+   * A job that replaces a file also proves that it is the file that was committed. Of the batches
+   * that share its row groups, that of the first one reads all of it.
    */
-  private ParquetFooter readVerifiedFooter(InputFile file, int expectedCrc32c) {
-    ParquetFooter footer =
-        ParquetFooter.read(environment.store(), file.location(), file.etag(), file.sizeBytes());
-    boolean hasFirstRowGroup =
-        footer.getMetadata().getRow_groups().stream()
-            .limit(1)
-            .allMatch(group -> file.selectsRowGroup(0, ParquetFooter.getOffset(group)));
-    int crc32c = hasFirstRowGroup ? footer.computeCrc32c() : expectedCrc32c;
-    if (crc32c != expectedCrc32c) {
-      throw StagewriteException.of(
-          ErrorCode.CORRUPT_DATA,
-          "Data file %s is corrupt: it has crc32c=%08x; expected %08x. Restore it from a backup, or replace all of its rows",
-          file.location(),
-          crc32c,
-          expectedCrc32c);
-    }
-    return footer;
+  private ParquetFooter readVerifiedFooter(InputFile file, int crc32c) {
+    ObjectStore store = environment.store();
+    return file.rowCount() != null && file.selectsRowGroup(0, ParquetFooter.MAGIC_BYTES)
+        ? ParquetFooter.read(store, file.location(), file.etag(), file.sizeBytes())
+            .verifyFile(crc32c)
+        : FooterCache.getVerifiedFooter(store, file.location(), file.sizeBytes(), crc32c);
   }
 
   private ScratchFile writeFile(ParquetAssembler assembler) throws IOException {

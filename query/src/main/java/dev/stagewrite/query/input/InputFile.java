@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param attachmentName the plan attachment that holds the content, if {@code location} is a CSV
  *     file
  * @param deletes null unless an Iceberg delete file applies to the file
- * @param crc32c the checksum that a reader must verify, because the job replaces the file
- * @param rowCount the row count in the manifest, if the job replaces a file that has no checksum. A
- *     reader must verify it, and the statistics in the footer
+ * @param crc32c the checksum of the whole file, if its manifest has one
+ * @param rowCount the row count in the manifest, if the job replaces the file. A reader must then
+ *     verify {@code crc32c}, or else this count and the statistics in the footer
  */
 public record InputFile(
     Location location,
@@ -115,8 +115,8 @@ public record InputFile(
         rowCount);
   }
 
-  /** Returns the same file with another checksum and row count to verify. */
-  public InputFile withVerification(@Nullable Integer otherCrc32c, @Nullable Long otherRowCount) {
+  /** Returns the same file with another {@link #rowCount}. */
+  public InputFile withRowCount(@Nullable Long otherRowCount) {
     return new InputFile(
         location,
         sizeBytes,
@@ -127,7 +127,7 @@ public record InputFile(
         rowGroupOffsets,
         attachmentName,
         deletes,
-        otherCrc32c,
+        crc32c,
         otherRowCount);
   }
 

@@ -111,12 +111,13 @@ final class QueryRerun {
   private static ParquetFooter readFooter(Job job, InputFile file) {
     return removeStatistics(
         ParquetFooter.read(
-            job.getTable().getStore(),
-            file.attachmentName() == null
-                ? file.location()
-                : job.getAttachment(file.attachmentName()),
-            file.etag(),
-            file.sizeBytes()));
+                job.getTable().getStore(),
+                file.attachmentName() == null
+                    ? file.location()
+                    : job.getAttachment(file.attachmentName()),
+                file.etag(),
+                file.sizeBytes())
+            .ensureChecksums(file.crc32c()));
   }
 
   /** Changes {@code footer} so that a reader can only decode the values, and returns it. */

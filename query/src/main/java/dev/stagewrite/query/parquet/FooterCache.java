@@ -25,7 +25,8 @@ public final class FooterCache {
   private static final Map<Key, ParquetFooter> FOOTERS = new LinkedHashMap<>(16, 0.75f, true);
   private static long sizeBytes;
 
-  private record Key(Location location, @Nullable String etag, long sizeBytes) {}
+  private record Key(
+      Location location, @Nullable String etag, long sizeBytes, @Nullable Integer crc32c) {}
 
   private FooterCache() {}
 
@@ -50,7 +51,27 @@ public final class FooterCache {
     if (etag == null && !UUID_PATTERN.matcher(location.getName()).find()) {
       return reader.get();
     }
-    Key key = new Key(location, etag, objectBytes);
+    return getFooter(store, new Key(location, etag, objectBytes, null), reader);
+  }
+
+  /**
+   * Returns a footer that {@link ParquetFooter#hasChecksums}, of an immutable object with the
+   * checksum {@code crc32c}. An object without a checksum block is read whole, unless it is cached.
+   */
+  public static ParquetFooter getVerifiedFooter(
+      ObjectStore store, Location location, long objectBytes, int crc32c) {
+    ParquetFooter cached = findFooter(new Key(location, null, objectBytes, null));
+    if (cached != null && cached.hasChecksums()) {
+      return cached.copyWithoutContent(store);
+    }
+    return getFooter(
+        store,
+        new Key(location, null, objectBytes, crc32c),
+        () -> ParquetFooter.read(store, location, null, objectBytes).ensureChecksums(crc32c));
+  }
+
+  private static ParquetFooter getFooter(
+      ObjectStore store, Key key, Supplier<ParquetFooter> reader) {
     ParquetFooter cached = findFooter(key);
     if (cached != null) {
       return cached.copyWithoutContent(store);

@@ -2,41 +2,61 @@ package dev.stagewrite.query.parquet;
 
 import dev.stagewrite.core.storage.Location;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what DuckDB's reader takes on trust in a copied chunk: that its pages lie within it and
- * hold all of its values, so that no byte beyond it is decoded, and that they match the CRC-32 that
- * some writers store. It also erases the page statistics by which DuckDB would wrongly skip rows.
+ * hold all of its values, so that no byte beyond it is decoded, and that they match the checksums
+ * that some writers store. It also erases the page statistics by which DuckDB would wrongly skip
+ * rows.
  */
 final class PageValidator {
+  /** Fits the processor's cache, and makes the system calls negligible. */
+  private static final int BUFFER_BYTES = 64 << 10;
+
   private final FileChannel channel;
   private final PageHeaderReader pages;
-  private byte[] buffer = new byte[0];
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
   PageValidator(FileChannel channel) throws IOException {
     this.pages = new PageHeaderReader(channel);
     this.channel = channel;
   }
 
-  void validateChunk(Location source, ColumnMetaData column, StatisticsOrder order)
+  /** {@code crc32c} covers the whole chunk; without it, the checksums of its pages are compared. */
+  void validateChunk(
+      Location source, ColumnMetaData column, StatisticsOrder order, @Nullable Integer crc32c)
       throws IOException {
     pages.startChunk(column);
     try {
       long headerOffset = ParquetFooter.getOffset(column);
+      if (crc32c != null
+          && crc32c
+              != computeChecksum(new CRC32C(), headerOffset, column.getTotal_compressed_size())) {
+        throw new IOException(
+            "a chunk of column " + column.getPath_in_schema() + " does not match its checksum");
+      }
       long valueCount = 0;
       while (valueCount < column.getNum_values() && pages.hasNextPage()) {
         PageHeader header = pages.readHeader();
-        if (header.isSetCrc() && header.getCrc() != computeCrc(pages.getBodyOffset(), header)) {
+        if (crc32c == null
+            && header.isSetCrc()
+            && header.getCrc()
+                != computeChecksum(
+                    new CRC32(), pages.getBodyOffset(), header.getCompressed_page_size())) {
           throw new IOException(
               "a page of column " + column.getPath_in_schema() + " does not match its checksum");
         }
@@ -71,12 +91,14 @@ final class PageValidator {
     }
   }
 
-  private int computeCrc(long bodyOffset, PageHeader header) throws IOException {
-    int length = header.getCompressed_page_size();
-    buffer = buffer.length < length ? new byte[length] : buffer;
-    InputStream body = Channels.newInputStream(channel.position(bodyOffset));
-    CRC32 checksum = new CRC32();
-    checksum.update(buffer, 0, body.readNBytes(buffer, 0, length));
+  private int computeChecksum(Checksum checksum, long offset, long length) throws IOException {
+    for (long readBytes = 0; readBytes < length; readBytes += buffer.limit()) {
+      buffer.clear().limit((int) Math.min(BUFFER_BYTES, length - readBytes));
+      if (channel.read(buffer, offset + readBytes) < 0) {
+        throw new EOFException("its copy ends before offset " + (offset + length));
+      }
+      checksum.update(buffer.flip());
+    }
     return (int) checksum.getValue();
   }
 

@@ -45,7 +45,8 @@ public final class ParquetAssembler {
   private record Transfer(
       ParquetFooter source, long sourceOffset, long length, long targetOffset) {}
 
-  private record CopiedChunk(Location source, ColumnMetaData column, StatisticsOrder order) {}
+  private record CopiedChunk(
+      Location source, ColumnMetaData column, StatisticsOrder order, @Nullable Integer crc32c) {}
 
   /** Computes the layout of the file. */
   public ParquetAssembler(List<FileSelection> selections) throws IOException {
@@ -110,7 +111,11 @@ public final class ParquetAssembler {
           copy.addToColumns(new ColumnChunk(0).setMeta_data(column));
           copy.setTotal_byte_size(copy.getTotal_byte_size() + column.getTotal_uncompressed_size());
           chunks.add(
-              new CopiedChunk(source.getLocation(), column, source.getStatisticsOrder(leafIndex)));
+              new CopiedChunk(
+                  source.getLocation(),
+                  column,
+                  source.getStatisticsOrder(leafIndex),
+                  source.getChunkChecksum(rowGroupIndex, leafIndex)));
         }
       }
       copiedRowGroups.add(new CopiedRowGroup(source.getLocation(), firstRowIndex, copy));
@@ -192,7 +197,7 @@ public final class ParquetAssembler {
           .forEach(transfers, transfer -> runTransfer(transfer, sink));
       PageValidator validator = new PageValidator(channel);
       for (CopiedChunk chunk : chunks) {
-        validator.validateChunk(chunk.source(), chunk.column(), chunk.order());
+        validator.validateChunk(chunk.source(), chunk.column(), chunk.order(), chunk.crc32c());
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();

@@ -2,6 +2,7 @@ package dev.stagewrite.query.parquet;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.ParquetChecksums;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.RangeSink;
@@ -11,9 +12,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
-import java.util.zip.CRC32C;
 import org.apache.iceberg.io.ByteBufferInputStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -32,7 +31,10 @@ public final class ParquetFooter {
       "An input is an Iceberg table, or files and prefixes that are all Parquet or all CSV (.csv, .tsv)";
 
   static final int MAGIC = 0x31524150;
-  static final int MAGIC_BYTES = 4;
+
+  /** The size of the magic bytes, and so the offset of the first row group. */
+  public static final int MAGIC_BYTES = 4;
+
   static final int TRAILER_BYTES = 8;
   private static final int ENCRYPTED_MAGIC = 0x45524150;
   private static final int MAXIMUM_FOOTER_BYTES = 256 << 20;
@@ -48,6 +50,9 @@ public final class ParquetFooter {
   private final WriterMetadata writerMetadata;
   private final List<ParquetField> fields;
   private final List<StatisticsOrder> statisticsOrders;
+
+  /** The CRC32C of each chunk, by row group and then by leaf; null if the file has none. */
+  private final int @Nullable [] chunkChecksums;
 
   private ParquetFooter(
       ObjectStore store,
@@ -82,7 +87,20 @@ public final class ParquetFooter {
       throw new IOException("its footer length " + length + " is invalid");
     }
     beforeRead.accept(length);
-    metadata = readStoredMetadata();
+    // One request covers a large footer and the end of the checksum block before it.
+    int prefixBytes = (int) Math.min(offset, ParquetChecksums.FIXED_BYTES);
+    ByteBuffer suffix = readBytes(offset - prefixBytes, prefixBytes + length + TRAILER_BYTES);
+    ByteBuffer footer = suffix.slice(prefixBytes, length + TRAILER_BYTES);
+    chunkChecksums =
+        ParquetChecksums.verifyFooter(
+                footer,
+                offset,
+                (start, count) ->
+                    start == offset - prefixBytes
+                        ? suffix.slice(0, count)
+                        : readBytes(start, count))
+            .orElse(null);
+    metadata = parseMetadata(footer.slice(0, length));
     writerMetadata = new WriterMetadata(metadata);
     fields = SchemaReader.listFields(metadata.getSchema(), writerMetadata);
     checkRowGroups(offset);
@@ -90,14 +108,15 @@ public final class ParquetFooter {
     fields.forEach(field -> field.node().forEachLeaf(this::removeInvalidBounds));
   }
 
-  private ParquetFooter(ParquetFooter original, ObjectStore store) {
+  private ParquetFooter(
+      ParquetFooter original, ObjectStore store, int tailBytes, int @Nullable [] chunkChecksums) {
+    this.chunkChecksums = chunkChecksums;
     this.store = store;
     location = original.location;
     etag = original.etag;
     tail =
-        Arrays.copyOfRange(
-            original.tail, original.tail.length - TRAILER_BYTES, original.tail.length);
-    tailOffset = original.tailOffset + original.tail.length - TRAILER_BYTES;
+        Arrays.copyOfRange(original.tail, original.tail.length - tailBytes, original.tail.length);
+    tailOffset = original.tailOffset + original.tail.length - tailBytes;
     metadata = original.metadata;
     writerMetadata = original.writerMetadata;
     fields = original.fields;
@@ -108,17 +127,23 @@ public final class ParquetFooter {
   public FileMetaData readStoredMetadata() throws IOException {
     int length = getFooterLength(tail);
     long offset = tailOffset + tail.length - TRAILER_BYTES - length;
+    return parseMetadata(readBytes(offset, length));
+  }
+
+  private static FileMetaData parseMetadata(ByteBuffer content) throws IOException {
     // Thrift reads single bytes, for each of which a ByteArrayInputStream would lock.
-    return Util.readFileMetaData(
-        ByteBufferInputStream.wrap(
-            offset >= tailOffset
-                ? ByteBuffer.wrap(tail, (int) (offset - tailOffset), length)
-                : ByteBuffer.wrap(store.readBytes(location, etag, offset, length))));
+    return Util.readFileMetaData(ByteBufferInputStream.wrap(content));
+  }
+
+  private ByteBuffer readBytes(long offset, int length) {
+    return isCached(offset)
+        ? ByteBuffer.wrap(tail).slice((int) (offset - tailOffset), length)
+        : ByteBuffer.wrap(store.readBytes(location, etag, offset, length));
   }
 
   /** Returns a footer with the same metadata, which reads all chunks from {@code otherStore}. */
   ParquetFooter copyWithoutContent(ObjectStore otherStore) {
-    return new ParquetFooter(this, otherStore);
+    return new ParquetFooter(this, otherStore, TRAILER_BYTES, chunkChecksums);
   }
 
   /** Handles the chunks of the next leaf, so that no reader sees bounds of an undefined order. */
@@ -236,9 +261,13 @@ public final class ParquetFooter {
     return location;
   }
 
-  /** Returns the number of bytes from the start of the footer to the end of the object. */
+  /** Returns the size of the footer, its checksum block and its trailer. */
   public int getSizeBytes() {
-    return getFooterLength(tail) + TRAILER_BYTES;
+    int blockBytes =
+        chunkChecksums == null
+            ? 0
+            : Integer.BYTES * chunkChecksums.length + ParquetChecksums.FIXED_BYTES;
+    return blockBytes + getFooterLength(tail) + TRAILER_BYTES;
   }
 
   public FileMetaData getMetadata() {
@@ -270,24 +299,49 @@ public final class ParquetFooter {
 
   /** Reads the rest of the object, and returns the CRC32C of all of its bytes. */
   public int computeCrc32c() {
-    CRC32C checksum = new CRC32C();
-    AtomicLong nextPosition = new AtomicLong();
+    return computeChecksums().getFileChecksum();
+  }
+
+  private ChunkChecksums computeChecksums() {
+    ChunkChecksums checksums = new ChunkChecksums(metadata);
     if (tailOffset > 0) {
-      store.readRange(
-          location,
-          etag,
-          0,
-          tailOffset,
-          (position, data) -> {
-            // A retry delivers some bytes again.
-            data.position(
-                data.position() + (int) Math.min(data.remaining(), nextPosition.get() - position));
-            nextPosition.addAndGet(data.remaining());
-            checksum.update(data);
-          });
+      store.readRange(location, etag, 0, tailOffset, checksums);
     }
-    checksum.update(tail);
-    return (int) checksum.getValue();
+    checksums.write(tailOffset, ByteBuffer.wrap(tail));
+    return checksums;
+  }
+
+  /**
+   * Reads the rest of the object and compares it with {@code expectedCrc32c}. Returns a footer with
+   * the checksums of the chunks that were read, by which later reads are verified.
+   */
+  public ParquetFooter verifyFile(int expectedCrc32c) {
+    ChunkChecksums checksums = computeChecksums();
+    if (checksums.getFileChecksum() != expectedCrc32c) {
+      throw StagewriteException.of(
+          ErrorCode.CORRUPT_DATA,
+          "Data file %s is corrupt: it has crc32c=%08x; expected %08x. Restore it from a backup, or replace all of its rows",
+          location,
+          checksums.getFileChecksum(),
+          expectedCrc32c);
+    }
+    return new ParquetFooter(this, store, tail.length, checksums.toArray());
+  }
+
+  /** As {@link #verifyFile}, unless the file has a checksum block or {@code crc32c} is null. */
+  public ParquetFooter ensureChecksums(@Nullable Integer crc32c) {
+    return crc32c == null || hasChecksums() ? this : verifyFile(crc32c);
+  }
+
+  /** Returns whether the footer was verified, and each chunk will be when it is copied. */
+  boolean hasChecksums() {
+    return chunkChecksums != null;
+  }
+
+  @Nullable Integer getChunkChecksum(int rowGroupIndex, int leafIndex) {
+    return chunkChecksums == null
+        ? null
+        : chunkChecksums[rowGroupIndex * statisticsOrders.size() + leafIndex];
   }
 
   /** Returns whether the bytes from {@code offset} need no further request. */

@@ -239,7 +239,7 @@ public final class IcebergSource implements InputSource {
                   manifest,
                   metadata.specsById(),
                   FILTERED_MANIFEST_COLUMNS,
-                  file -> bounds.addFile(parseLocation(file.location()), file));
+                  (file, crc32c) -> bounds.addFile(parseLocation(file.location()), file));
               bounds.addManifest(manifest);
             });
     return file -> bounds.getRange(file, field);
@@ -274,7 +274,7 @@ public final class IcebergSource implements InputSource {
         manifest,
         specs,
         isFiltered ? FILTERED_MANIFEST_COLUMNS : MANIFEST_COLUMNS,
-        file -> {
+        (file, crc32c) -> {
           Location fileLocation = parseLocation(file.location());
           if (isFiltered) {
             integerBounds.addFile(fileLocation, file);
@@ -317,7 +317,7 @@ public final class IcebergSource implements InputSource {
                       Objects.requireNonNullElse(file.splitOffsets(), List.of()),
                       null,
                       deletes == null ? null : deletes.findDeletes(file.location()),
-                      null,
+                      crc32c,
                       null)));
         });
     if (isFiltered) {

@@ -2,14 +2,20 @@ package dev.stagewrite.query.source;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.AvroHeader;
+import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.StoreFileIo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.StreamSupport;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.DataFile;
@@ -31,6 +37,10 @@ final class SnapshotManifests {
   private static final Semaphore DECODING_PERMITS =
       new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
+  /** A manifest of release 0.1.0 has no checksum, but lies in the directory of its job. */
+  private static final Pattern OWN_PATH_PATTERN = Pattern.compile("/metadata/[^/]+/[^/]+$");
+
+  private final ObjectStore store;
   private final TableMetadata metadata;
   private final @Nullable Snapshot snapshot;
   private final FileIO fileIo;
@@ -39,6 +49,7 @@ final class SnapshotManifests {
 
   SnapshotManifests(
       Environment environment, TableMetadata metadata, @Nullable Snapshot snapshot, FileIO fileIo) {
+    store = environment.store();
     this.metadata = metadata;
     this.snapshot = snapshot;
     this.fileIo = fileIo;
@@ -124,20 +135,30 @@ final class SnapshotManifests {
     }
   }
 
-  /** Passes the {@code columnNames} of each live entry to {@code action}. */
+  /**
+   * Passes the {@code columnNames} of each live entry to {@code action}, with its file's CRC32C.
+   */
   void readDataFiles(
       ManifestFile manifest,
       Map<Integer, PartitionSpec> specs,
       List<String> columnNames,
-      Consumer<DataFile> action) {
+      BiConsumer<DataFile, @Nullable Integer> action) {
+    Location location = Location.parse(manifest.path());
+    byte[] content = store.readObject(location);
+    boolean isOwnManifest =
+        AvroHeader.verifyChecksum(location, content)
+            || OWN_PATH_PATTERN.matcher(location.uri()).find();
+    DataFileChecksums checksums =
+        isOwnManifest ? DataFileChecksums.read(store, location, content) : null;
     try (ManifestReader<DataFile> reader =
-        ManifestFiles.read(manifest, fileIo, specs).select(columnNames)) {
+        ManifestFiles.read(manifest, new StoreFileIo(unused -> content), specs)
+            .select(columnNames)) {
       long fileCount = 0;
       DECODING_PERMITS.acquireUninterruptibly();
       try {
         for (DataFile file : reader) {
           fileCount++;
-          action.accept(file);
+          action.accept(file, checksums == null ? null : checksums.getCrc32c(file));
         }
       } finally {
         DECODING_PERMITS.release();

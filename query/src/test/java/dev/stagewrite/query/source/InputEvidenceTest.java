@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -233,7 +234,7 @@ class InputEvidenceTest extends InputTestBase {
 
   private List<String> readVerifiedRows(long rowCount) {
     PinnedInput input = fixture.openInput("0.parquet").pinInput(List.of());
-    InputFile file = input.files().get(0).withVerification(null, rowCount);
+    InputFile file = input.files().get(0).withRowCount(rowCount);
     return fixture.readRows(input.withFiles(List.of(file)));
   }
 }
