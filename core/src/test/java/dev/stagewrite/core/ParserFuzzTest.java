@@ -10,6 +10,7 @@ import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.Fuzzer;
+import dev.stagewrite.core.testing.ReleasedFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -61,23 +62,22 @@ class ParserFuzzTest {
   void decodesWholeJobStateOrRefusesIt() {
     String sample =
         new String(
-            JobState.FORMAT
-                .toVersion1()
-                .encodeRecord(
-                    new JobState(
-                        JobState.Status.ABORTED,
-                        1,
-                        "plan",
-                        "hash",
-                        List.of(),
-                        "options",
-                        2,
-                        3,
-                        null,
-                        null,
-                        "reason",
-                        null,
-                        false)),
+            ReleasedFormat.encodeRecord(
+                1,
+                new JobState(
+                    JobState.Status.ABORTED,
+                    1,
+                    "plan",
+                    "hash",
+                    List.of(),
+                    "options",
+                    2,
+                    3,
+                    null,
+                    null,
+                    "reason",
+                    null,
+                    false)),
             UTF_8);
     assertThat(
             Fuzzer.fuzzText(

@@ -34,7 +34,7 @@ public record JobProfile(
     List<StageProfile> stages,
     List<BatchProfile> timeline) {
   public static final RecordFormat<JobProfile> FORMAT =
-      RecordFormat.of("profile", JobProfile.class, 2);
+      RecordFormat.of("profile", JobProfile.class);
 
   /**
    * Returns a profile with the outcome in {@code progress}, and derives its bottleneck.

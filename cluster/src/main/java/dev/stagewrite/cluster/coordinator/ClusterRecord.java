@@ -24,7 +24,8 @@ record ClusterRecord(
     @Nullable Integer workerCount,
     JobRegistry registry) {
   static final RecordFormat<ClusterRecord> FORMAT =
-      RecordFormat.of("lease", ClusterRecord.class, 2).withUpgrade(ClusterRecord::upgradeVersion1);
+      RecordFormat.of("lease", ClusterRecord.class)
+          .withVersion1Upgrade(ClusterRecord::upgradeVersion1);
 
   private static void upgradeVersion1(ObjectNode record) {
     record.required("jobs").forEach(entry -> JobEntry.upgradeVersion1((ObjectNode) entry));

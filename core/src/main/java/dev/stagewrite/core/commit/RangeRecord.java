@@ -22,8 +22,8 @@ record RangeRecord(
     List<List<@Nullable ByteBuffer>> partitions,
     List<Fragment.RemovedFile> removedFiles) {
   static final RecordFormat<RangeRecord> FORMAT =
-      RecordFormat.of("range", RangeRecord.class, 2)
-          .withUpgrade(range -> range.putArray("removedFiles"));
+      RecordFormat.of("range", RangeRecord.class)
+          .withVersion1Upgrade(range -> range.putArray("removedFiles"));
 
   /** Returns a new set of the files that a job with {@code ranges} removes. */
   static Set<Location> collectRemovedFiles(List<RangeRecord> ranges) {

@@ -6,7 +6,6 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Table;
 import java.util.List;
@@ -187,9 +186,7 @@ public final class Attempt {
             writtenFiles,
             producer,
             List.copyOf(removedFiles));
-    RecordFormat<Fragment> format =
-        layout.generation() == 0 ? Fragment.FORMAT.toVersion1() : Fragment.FORMAT;
-    return format.createRecord(
+    return Fragment.FORMAT.createRecord(
             job.getTable().getStore(), layout.getFragmentRecord(batchIndex, generation), fragment)
         ? Optional.of(fragment)
         : job.findFragment(batchIndex, generation);

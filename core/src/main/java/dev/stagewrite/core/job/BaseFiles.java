@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BaseFiles(Map<String, List<String>> deleteFilesByDataFile) {
   static final String OBJECT_NAME = "base-files";
-  static final RecordFormat<BaseFiles> FORMAT = RecordFormat.of(OBJECT_NAME, BaseFiles.class, 2);
+  static final RecordFormat<BaseFiles> FORMAT = RecordFormat.of(OBJECT_NAME, BaseFiles.class);
 
   /** Reads the list that was stored with a job's plan. */
   public static BaseFiles read(Job job) {

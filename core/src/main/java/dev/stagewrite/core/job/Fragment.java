@@ -26,8 +26,7 @@ public record Fragment(
     List<StagedFile> files,
     @Nullable JsonNode producer,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RemovedFile> removedFiles) {
-  public static final RecordFormat<Fragment> FORMAT =
-      RecordFormat.of("fragment", Fragment.class, 2);
+  public static final RecordFormat<Fragment> FORMAT = RecordFormat.of("fragment", Fragment.class);
 
   /** See {@link Attempt#removeFile}. */
   public record RemovedFile(Location location, long matchedRowCount) {}

@@ -40,7 +40,8 @@ public final class Job {
               JobPlan.CHUNK_FORMAT,
               StageRecord.FORMAT,
               Fragment.FORMAT)
-          .collect(Collectors.toUnmodifiableMap(RecordFormat::name, RecordFormat::version));
+          .collect(
+              Collectors.toUnmodifiableMap(RecordFormat::name, format -> RecordFormat.VERSION));
 
   /** Ends the message of a failure that only a new plan can overcome. */
   public static final String RESTART_ADVICE =
@@ -128,10 +129,8 @@ public final class Job {
    * worker of 0.1.0 reports none.
    */
   public boolean canRunOn(Map<String, Integer> workerVersions) {
-    return state.generations().isEmpty()
-        || SUPPORTED_FORMAT_VERSIONS.entrySet().stream()
-            .allMatch(
-                format -> workerVersions.getOrDefault(format.getKey(), 1) >= format.getValue());
+    return SUPPORTED_FORMAT_VERSIONS.entrySet().stream()
+        .allMatch(format -> workerVersions.getOrDefault(format.getKey(), 1) >= format.getValue());
   }
 
   /** Returns the keys of this job's generation of a stage. */

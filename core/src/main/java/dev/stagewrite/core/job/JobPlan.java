@@ -37,9 +37,9 @@ public record JobPlan(
     List<String> chunkHashes,
     JsonNode producer) {
   public static final RecordFormat<JobPlan> FORMAT =
-      RecordFormat.of("plan", JobPlan.class, 2).withUpgrade(JobPlan::upgradeVersion1);
+      RecordFormat.of("plan", JobPlan.class).withVersion1Upgrade(JobPlan::upgradeVersion1);
 
-  static final RecordFormat<JsonNode> CHUNK_FORMAT = RecordFormat.of("chunk", JsonNode.class, 2);
+  static final RecordFormat<JsonNode> CHUNK_FORMAT = RecordFormat.of("chunk", JsonNode.class);
 
   /** Returns the number of batches in the stages that need no stage record. */
   public int batchCount() {

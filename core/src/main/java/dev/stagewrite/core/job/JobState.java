@@ -38,8 +38,8 @@ public record JobState(
     @Nullable String tableUuid,
     boolean isExpired) {
   public static final RecordFormat<JobState> FORMAT =
-      RecordFormat.of("state", JobState.class, 2)
-          .withUpgrade(state -> state.put("isExpired", false).putArray("generations"));
+      RecordFormat.of("state", JobState.class)
+          .withVersion1Upgrade(state -> state.put("isExpired", false).putArray("generations"));
 
   /** Refuses a damaged record, in which a required field is missing. */
   public JobState {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.PointerUpdate;
@@ -126,16 +125,11 @@ public final class JobStateMachine {
    * again, because a resent write may have succeeded.
    */
   public Optional<Observation> writeState(@Nullable Observation previous, JobState next) {
-    // Workers of 0.1.0 can run the batches of an unfinished job of format version 1.
-    RecordFormat<JobState> format =
-        next.generations().isEmpty() && !next.hasEnded()
-            ? JobState.FORMAT.toVersion1()
-            : JobState.FORMAT;
     return table
         .getStore()
         .putObject(
             location,
-            Payload.of(format.encodeRecord(next)),
+            Payload.of(JobState.FORMAT.encodeRecord(next)),
             WriteCondition.ifUnchanged(previous == null ? null : previous.etag()))
         .map(etag -> new Observation(next, etag));
   }

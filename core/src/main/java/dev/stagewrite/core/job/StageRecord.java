@@ -11,5 +11,5 @@ import dev.stagewrite.core.storage.RecordFormat;
  */
 public record StageRecord(int batchCount, JsonNode producer) {
   public static final RecordFormat<StageRecord> FORMAT =
-      RecordFormat.of("stage", StageRecord.class, 2);
+      RecordFormat.of("stage", StageRecord.class);
 }

@@ -19,7 +19,7 @@ record CleanupRecord(long fingerprint) {
   static final Duration DELAY = Duration.ofDays(1);
 
   private static final RecordFormat<CleanupRecord> FORMAT =
-      RecordFormat.of("cleanup", CleanupRecord.class, 2);
+      RecordFormat.of("cleanup", CleanupRecord.class);
 
   private static Location getLocation(Table table, String jobId) {
     return table.getLayout().getJobPrefix(jobId).resolve("cleanup");

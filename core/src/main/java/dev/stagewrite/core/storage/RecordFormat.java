@@ -18,41 +18,50 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of one type of record: {@code {"formatVersion":V,"crc32c":C,"value":...}}, where
- * C covers the bytes of the value. Version 1 has no checksum, so a new type starts at version 2.
+ * C covers the bytes of the value. Version 1 has no checksum.
  *
  * @param name identifies the type in messages and in the versions that a worker reports
- * @param version the version that this release writes, and the highest that it reads
- * @param upgrade converts the value of a version 1 record in place
+ * @param version1Upgrade converts a value of version 1 to version 2 in place
+ * @param version2Upgrade converts a value of version 2 to version 3 in place
  */
 public record RecordFormat<T>(
-    String name, Class<T> type, int version, Consumer<ObjectNode> upgrade) {
+    String name,
+    Class<T> type,
+    Consumer<ObjectNode> version1Upgrade,
+    Consumer<ObjectNode> version2Upgrade) {
+  /** The version of every record that this release writes, and the highest that it reads. */
+  public static final int VERSION = 3;
+
   private static final Pattern HEADER_PATTERN =
       Pattern.compile(
           "\\{\"formatVersion\":([2-9]|[1-9]\\d{1,8}),\"crc32c\":(-?\\d{1,10}),\"value\":");
   private static final int MAXIMUM_HEADER_LENGTH = 64;
 
-  /** Returns a format whose version 1 values need no conversion. */
-  public static <T> RecordFormat<T> of(String name, Class<T> type, int version) {
-    return new RecordFormat<>(name, type, version, value -> {});
+  /** Returns a format whose earlier values need no conversion. */
+  public static <T> RecordFormat<T> of(String name, Class<T> type) {
+    return new RecordFormat<>(name, type, value -> {}, value -> {});
   }
 
-  /** Returns a copy that applies {@code newUpgrade} to the value of a version 1 record. */
-  public RecordFormat<T> withUpgrade(Consumer<ObjectNode> newUpgrade) {
-    return new RecordFormat<>(name, type, version, newUpgrade);
+  /** Returns a copy that applies {@code upgrade} to the value of a version 1 record. */
+  public RecordFormat<T> withVersion1Upgrade(Consumer<ObjectNode> upgrade) {
+    return new RecordFormat<>(name, type, upgrade, version2Upgrade);
   }
 
-  /** Returns a copy that writes version 1, for records that a process of 0.1.0 must read. */
-  public RecordFormat<T> toVersion1() {
-    return new RecordFormat<>(name, type, 1, upgrade);
+  /**
+   * Returns a copy that applies {@code upgrade} to the value of a version 2 record, and to that of
+   * a version 1 record after its own upgrade.
+   */
+  public RecordFormat<T> withVersion2Upgrade(Consumer<ObjectNode> upgrade) {
+    return new RecordFormat<>(name, type, version1Upgrade, upgrade);
   }
 
   /** Encodes {@code value} in its envelope. */
   public byte[] encodeRecord(T value) {
     byte[] content = Json.encodeValue(value);
-    String checksum =
-        version == 1 ? "" : ",\"crc32c\":" + Digests.computeCrc32c(content, 0, content.length);
+    int checksum = computeChecksum(VERSION, content, 0, content.length);
     byte[] header =
-        ("{\"formatVersion\":" + version + checksum + ",\"value\":").getBytes(ISO_8859_1);
+        ("{\"formatVersion\":" + VERSION + ",\"crc32c\":" + checksum + ",\"value\":")
+            .getBytes(ISO_8859_1);
     return ByteBuffer.allocate(header.length + content.length + 1)
         .put(header)
         .put(content)
@@ -101,14 +110,17 @@ public record RecordFormat<T>(
 
   private @Nullable T decodeWithChecksum(byte[] content, Matcher header, Object source)
       throws IOException {
-    checkVersion(Integer.parseInt(header.group(1)), source);
+    int storedVersion = Integer.parseInt(header.group(1));
+    checkVersion(storedVersion, source);
     int length = content.length - header.end() - 1;
     if (content[content.length - 1] != '}'
-        || Digests.computeCrc32c(content, header.end(), length)
+        || computeChecksum(storedVersion, content, header.end(), length)
             != Long.parseLong(header.group(2))) {
       throw new IOException("its value does not have crc32c=" + header.group(2));
     }
-    return Json.STRICT_READER.forType(type).readValue(content, header.end(), length);
+    return storedVersion == VERSION
+        ? Json.STRICT_READER.forType(type).readValue(content, header.end(), length)
+        : decodeVersion2Value(Json.MAPPER.readTree(content, header.end(), length));
   }
 
   private @Nullable T decodeVersion1(byte[] content, Object source) throws IOException {
@@ -120,20 +132,32 @@ public record RecordFormat<T>(
       throw new IOException("its envelope is not that of formatVersion=" + storedVersion);
     }
     if (value instanceof ObjectNode object) {
-      upgrade.accept(object);
+      version1Upgrade.accept(object);
+    }
+    return decodeVersion2Value(value);
+  }
+
+  private @Nullable T decodeVersion2Value(JsonNode value) throws IOException {
+    if (value instanceof ObjectNode object) {
+      version2Upgrade.accept(object);
     }
     return Json.STRICT_READER.treeToValue(value, type);
   }
 
+  /** One flipped bit changes version 3 to 2, so from version 3 the checksum depends on it. */
+  private static int computeChecksum(int version, byte[] content, int offset, int length) {
+    return Digests.computeCrc32c(content, offset, length) ^ (version == 2 ? 0 : version);
+  }
+
   private void checkVersion(int storedVersion, Object source) {
-    if (storedVersion > version) {
+    if (storedVersion > VERSION) {
       throw StagewriteException.of(
           ErrorCode.UNSUPPORTED_FORMAT,
           "Record %s has formatVersion=%d, but this release reads %s records up to formatVersion=%d. Use the release that wrote it",
           source,
           storedVersion,
           name,
-          version);
+          VERSION);
     }
   }
 }

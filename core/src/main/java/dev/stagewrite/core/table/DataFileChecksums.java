@@ -55,7 +55,7 @@ public final class DataFileChecksums {
             .getObject(file)
             .map(
                 object ->
-                    RecordFormat.of("checksums", ChecksumFile.class, 1)
+                    RecordFormat.of("checksums", ChecksumFile.class)
                         .decodeRecord(object.content(), file)
                         .crc32cByName())
             .orElse(Map.of()));

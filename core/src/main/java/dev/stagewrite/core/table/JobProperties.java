@@ -24,7 +24,7 @@ public record JobProperties(TableHead head) {
 
   private static final String UUID_FIELD = "tableUuid";
   private static final RecordFormat<ObjectNode> FORMAT =
-      RecordFormat.of("result", ObjectNode.class, 2);
+      RecordFormat.of("result", ObjectNode.class);
 
   /** Returns the result in the property of a job that was published in this table. */
   public Optional<JsonNode> findResult(String jobId) {

@@ -17,8 +17,7 @@ import org.slf4j.LoggerFactory;
 public record PointerRecord(String pointerValue, @Nullable Long publishedAtMillis) {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PointerRecord.class);
-  static final RecordFormat<PointerRecord> FORMAT =
-      RecordFormat.of("pointer", PointerRecord.class, 2);
+  static final RecordFormat<PointerRecord> FORMAT = RecordFormat.of("pointer", PointerRecord.class);
 
   /**
    * Returns the pointer value in a stored record, or empty if it is corrupt. A corrupt record still

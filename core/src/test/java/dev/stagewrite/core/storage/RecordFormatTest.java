@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.testing.ReleasedFormat;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +16,7 @@ class RecordFormatTest {
 
   private record LaterRate(String lane, long cents, String currency) {}
 
-  private static final RecordFormat<Rate> FORMAT = RecordFormat.of("rate", Rate.class, 2);
+  private static final RecordFormat<Rate> FORMAT = RecordFormat.of("rate", Rate.class);
   private static final Rate RATE = new Rate("Göteborg", 1250);
 
   @Test
@@ -34,12 +35,13 @@ class RecordFormatTest {
 
   @Test
   void refusesUnknownPropertyAndLaterVersion() {
-    RecordFormat<LaterRate> laterFormat = RecordFormat.of("rate", LaterRate.class, 2);
+    RecordFormat<LaterRate> laterFormat = RecordFormat.of("rate", LaterRate.class);
     LaterRate laterRate = new LaterRate("A", 1, "EUR");
     assertRefused(laterFormat.encodeRecord(laterRate), ErrorCode.UNSUPPORTED_FORMAT);
-    assertRefused(laterFormat.toVersion1().encodeRecord(laterRate), ErrorCode.UNSUPPORTED_FORMAT);
+    assertRefused(ReleasedFormat.encodeRecord(1, laterRate), ErrorCode.UNSUPPORTED_FORMAT);
+    assertRefused(ReleasedFormat.encodeRecord(2, laterRate), ErrorCode.UNSUPPORTED_FORMAT);
     assertRefused(
-        RecordFormat.of("rate", Rate.class, 3).encodeRecord(RATE), ErrorCode.UNSUPPORTED_FORMAT);
+        ReleasedFormat.encodeRecord(RecordFormat.VERSION + 1, RATE), ErrorCode.UNSUPPORTED_FORMAT);
     assertThatThrownBy(
             () -> Json.decodeTree(Json.MAPPER.valueToTree(laterRate), Rate.class, "plan"))
         .hasMessageContainingAll("plan", "'currency'");
@@ -48,9 +50,26 @@ class RecordFormatTest {
   @Test
   void upgradesVersion1() {
     byte[] content = "{\"formatVersion\": 1, \"value\": {\"lane\": \"A\"}}".getBytes(UTF_8);
-    assertThat(FORMAT.withUpgrade(value -> value.put("cents", 7)).decodeRecord(content, "rates/0"))
+    assertThat(
+            FORMAT
+                .withVersion1Upgrade(value -> value.put("cents", 7))
+                .decodeRecord(content, "rates/0"))
         .isEqualTo(new Rate("A", 7));
     assertRefused(content, ErrorCode.CORRUPT_DATA);
+  }
+
+  @Test
+  void appliesEachUpgradeAboveTheStoredVersionInOrder() {
+    RecordFormat<Rate> format =
+        FORMAT
+            .withVersion1Upgrade(value -> value.put("cents", 7))
+            .withVersion2Upgrade(value -> value.put("cents", value.get("cents").asLong() * 10));
+
+    assertThat(format.decodeRecord(ReleasedFormat.encodeRecord(1, RATE), "rates/0").cents())
+        .isEqualTo(70);
+    assertThat(format.decodeRecord(ReleasedFormat.encodeRecord(2, RATE), "rates/0").cents())
+        .isEqualTo(12500);
+    assertThat(format.decodeRecord(format.encodeRecord(RATE), "rates/0")).isEqualTo(RATE);
   }
 
   private static void assertRefused(byte[] content, ErrorCode... expectedCodes) {

@@ -22,7 +22,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.status.JobSummary;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
@@ -122,8 +122,7 @@ class CatalogJobIdTest {
   void propertyWithoutUuidIsEvidenceUnlessHistoryContradictsIt() {
     catalog.backend.createTable(INVOICES, TestTable.SCHEMA);
     CommitResult result = new CommitResult("job", 1, 1, 1, 1, 1, 0L);
-    String value =
-        new String(RecordFormat.of("result", CommitResult.class, 2).encodeRecord(result), UTF_8);
+    String value = new String(ReleasedFormat.encodeRecord(2, result), UTF_8);
     engine.changeTable(table -> table.updateProperties().set("stagewrite.job.job", value).commit());
     assertThat(fixture.table.loadHead().hasPublished("job")).isFalse();
     engine.appendRow("a");

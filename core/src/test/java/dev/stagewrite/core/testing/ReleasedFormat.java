@@ -1,7 +1,10 @@
 package dev.stagewrite.core.testing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
 
 /** Makes the objects of a table look as if release 0.1.0 had written them. */
@@ -19,7 +22,7 @@ public final class ReleasedFormat {
         fixture.table.writeFile(
             location,
             content
-                .replaceFirst("2,\"crc32c\":-?\\d+", "1")
+                .replaceFirst("3,\"crc32c\":-?\\d+", "1")
                 .replaceAll(",\"(generations\":\\[.*?]|tableUuid\":\".*?\"|isExpired\":\\w+)", "")
                 .getBytes(ISO_8859_1));
       } else if (path.startsWith("metadata/")) {
@@ -29,5 +32,17 @@ public final class ReleasedFormat {
             content.replaceFirst("stagewrite(.)crc32c", "stagewrite$1unused").getBytes(ISO_8859_1));
       }
     }
+  }
+
+  /** Encodes {@code value} in the envelope of another {@code formatVersion}. */
+  public static byte[] encodeRecord(int formatVersion, Object value) {
+    byte[] content = Json.encodeValue(value);
+    String checksum =
+        formatVersion == 1
+            ? ""
+            : ",\"crc32c\":" + Digests.computeCrc32c(content, 0, content.length);
+    return "{\"formatVersion\":%d%s,\"value\":%s}"
+        .formatted(formatVersion, checksum, new String(content, UTF_8))
+        .getBytes(UTF_8);
   }
 }

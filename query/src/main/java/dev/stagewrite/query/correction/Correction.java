@@ -31,7 +31,7 @@ public record Correction(
     List<BaseFile> files) {
   private static final String ATTACHMENT_NAME = "correction";
   private static final RecordFormat<Correction> FORMAT =
-      RecordFormat.of(ATTACHMENT_NAME, Correction.class, 2);
+      RecordFormat.of(ATTACHMENT_NAME, Correction.class);
 
   /** Returns this record as an attachment of a job's definition. */
   public Map<String, Payload> toAttachment() {

@@ -31,7 +31,7 @@ record IndexGroup(
     int[] rowOffsets,
     byte @Nullable [] table) {
   static final RecordFormat<IndexGroup> FORMAT =
-      RecordFormat.of("exchange index", IndexGroup.class, 2);
+      RecordFormat.of("exchange index", IndexGroup.class);
 
   private static final int ENTRY_BYTES = Short.BYTES + 3 * Long.BYTES + Integer.BYTES;
 

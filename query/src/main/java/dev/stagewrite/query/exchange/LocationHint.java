@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record LocationHint(Location location, ExchangeOutput output) {
   private static final Pattern NAME = Pattern.compile("hint-(\\d{1,10})");
   private static final RecordFormat<LocationHint> FORMAT =
-      RecordFormat.of("location hint", LocationHint.class, 2);
+      RecordFormat.of("location hint", LocationHint.class);
 
   /** Stores the hint for {@code record}, or throws if the attempt wrote other rows, or none. */
   public static void writeHint(

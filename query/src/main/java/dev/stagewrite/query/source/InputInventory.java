@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record InputInventory(Map<String, Entry> inputs) {
   static final String ATTACHMENT_NAME = "inventory";
   private static final RecordFormat<InputInventory> FORMAT =
-      RecordFormat.of("inventory", InputInventory.class, 2);
+      RecordFormat.of("inventory", InputInventory.class);
 
   /**
    * One input: its files, or the snapshot of an Iceberg table that has one, and the {@code version}
