@@ -4,12 +4,12 @@ import static dev.stagewrite.sparktests.TaskFaults.addFault;
 import static dev.stagewrite.sparktests.TaskFaults.claimMarker;
 import static dev.stagewrite.sparktests.TestSessions.collectSortedJson;
 import static dev.stagewrite.sparktests.TestSessions.configureSession;
+import static dev.stagewrite.sparktests.TestSessions.countFiles;
 import static dev.stagewrite.sparktests.TestSessions.createWriter;
-import static dev.stagewrite.sparktests.TestSessions.expectFailure;
+import static dev.stagewrite.sparktests.TestSessions.readPointer;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.Collections;
@@ -74,154 +74,166 @@ final class CacheRecomputationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rdd", "shuffle", "dataFrame"})
-  void discardsWhatWasDerivedFromALostRddPartition(String kind) {
+  @ValueSource(
+      strings = {
+        "union",
+        "rdd",
+        "shuffle",
+        "cache",
+        "join",
+        "commonTable",
+        "subquery",
+        "cartesian",
+        "outerLoop",
+        "rddUnion",
+        "lateCheckpoint"
+      })
+  void refusesSeveralReadersOfAPersistedRdd(String form) {
     JavaRDD<Row> base = createFlaggedRows();
     JavaRDD<Row> half = base.filter(row -> row.getBoolean(1));
-    Dataset<Row> flagged =
-        switch (kind) {
-          case "rdd" -> toDataFrame(half.cache());
-          case "shuffle" -> toDataFrame(half.repartition(2));
-          default -> toDataFrame(half).cache();
+    Dataset<Row> others = toDataFrame(base).where("NOT flag");
+    others.createOrReplaceTempView("others");
+    Dataset<Row> query =
+        switch (form) {
+          case "union" -> toDataFrame(half).union(others);
+          case "rdd" -> toDataFrame(half.coalesce(1).cache()).union(others);
+          case "shuffle" -> toDataFrame(half.repartition(2)).union(others);
+          case "cache" -> toDataFrame(half).cache().union(others);
+          case "join" -> others.join(toDataFrame(half).select("id"), "id");
+          case "commonTable" ->
+              spark.sql(
+                  "WITH a AS (SELECT * FROM others) SELECT * FROM a UNION ALL SELECT * FROM a");
+          case "subquery" -> others.where("id < (SELECT count(*) FROM others)");
+          case "cartesian" ->
+              others.crossJoin(spark.range(0, 2, 1, 2).toDF("copy").hint("shuffle_replicate_nl"));
+          case "outerLoop" ->
+              others.join(spark.range(2).toDF("copy"), functions.expr("id < copy"), "full");
+          case "rddUnion" -> toDataFrame(half.union(base));
+          default -> {
+            base.count();
+            base.rdd().localCheckpoint();
+            yield toDataFrame(half).union(others);
+          }
         };
-    flagged.count();
-    removePartition(base.id());
-    assertPublished(flagged.union(toDataFrame(base).where("NOT flag")));
+    assertThatThrownBy(() -> assertPublished(query))
+        .hasMessageContainingAll("more than once", "localCheckpoint()");
+    assertThat(table.resolve("data")).doesNotExist();
   }
 
   @Test
-  void repeatsTheWriteAfterAnEviction() {
+  void acceptsOneReaderOfAPersistedRddInJoinsAndBehindACache() {
     JavaRDD<Row> base = createFlaggedRows();
-    int baseId = base.id();
-    String marker = table.resolve("evicted").toString();
-    Dataset<Row> flagged =
-        addFault(
-            toDataFrame(base).where("flag"),
-            context -> {
-              if (claimMarker(marker)) {
-                removePartition(baseId);
-              }
-            });
-    assertPublished(flagged.union(toDataFrame(base).where("NOT flag")));
-    assertThat(base.getStorageLevel().useDisk()).isTrue();
-  }
-
-  @Test
-  void addsTheDiskToAnRddWithoutRepeatingTheQuery(@TempDir Path directory) {
-    String marker = directory.resolve("evicted").toString();
-    int[] baseId = new int[1];
-    JavaRDD<Row> base =
-        spark
-            .range(0, 2000, 1, 2)
-            .javaRDD()
-            .map(
-                id -> {
-                  // The second partition evicts the first one.
-                  if (id == 1000 && claimMarker(marker)) {
-                    removePartition(baseId[0]);
-                  }
-                  return drawRow(id);
-                })
-            .cache();
-    baseId[0] = base.id();
-    // A query with observe has only one execution.
+    base.count();
+    removePartition(base.id());
+    toDataFrame(base).createOrReplaceTempView("base");
     assertPublished(
-        toDataFrame(base)
-            .where("flag")
-            .union(toDataFrame(base).where("NOT flag"))
-            .observe("metrics", functions.count("*")));
-    assertThat(base.getStorageLevel().useDisk()).isTrue();
+        spark.sql(
+            "WITH a AS (SELECT * FROM base) SELECT a.* FROM a JOIN range(2000) USING (id) CROSS JOIN range(1)"));
+    assertPublished(uniteHalves(toDataFrame(base).cache()));
   }
 
-  @Test
-  void refusesToDiscardACompleteNondeterministicCache() {
-    JavaRDD<Row> base = createFlaggedRows();
-    UDF0<Long> drawKey = () -> ThreadLocalRandom.current().nextLong();
-    Dataset<Row> keyed =
-        toDataFrame(base)
-            .withColumn(
-                "key", functions.udf(drawKey, DataTypes.LongType).asNondeterministic().apply())
-            .cache();
-    List<String> expected = collectSortedJson(keyed);
-    removePartition(base.id());
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> assertPublished(keyed.join(spark.range(2000), "id")))
-          .hasMessageContaining("unpersist()");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsSeveralReadersOfACheckpointUntilItIsLost(boolean isEager) {
+    Dataset<Row> query = uniteHalves(toDataFrame(createFlaggedRows()).localCheckpoint(isEager));
+    int checkpointId = getLastPersistedId();
+    assertPublished(query);
+    removePartition(checkpointId);
+    assertThatThrownBy(() -> assertPublished(query)).hasStackTraceContaining("Checkpoint block");
+    assertThat(readPointer(table)).startsWith("00001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lost",
+        "recomputed",
+        "lostDuringWrite",
+        "nestedInFirstWrite",
+        "nestedInSecondWrite"
+      })
+  void refusesARecomputedCacheThatATableHolds(String fault, @TempDir Path directory) {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    assertPublished(fault.equals("nestedInFirstWrite") ? base.where("id >= 0").cache() : base);
+    List<String> intactRows = collectSortedJson(base.where("id >= 1000"));
+    Dataset<Row> query =
+        switch (fault) {
+          case "lostDuringWrite" ->
+              addLoss(base.where("flag"), baseId, directory).union(base.where("NOT flag"));
+          case "nestedInSecondWrite" -> base.where("id >= 0").cache();
+          default -> base;
+        };
+    if (!fault.equals("lostDuringWrite")) {
+      removePartition(baseId);
     }
-    assertThat(collectSortedJson(keyed)).isEqualTo(expected);
-    assertPublished(keyed.unpersist().cache().join(spark.range(2000), "id"));
+    if (fault.equals("recomputed")) {
+      base.count();
+    }
+    assertRefused(query);
+    assertThat(collectSortedJson(base.where("id >= 1000"))).isEqualTo(intactRows);
+    assertThat(readPointer(table)).startsWith("00001");
+    assertPublished(base.unpersist().cache());
   }
 
   @Test
-  void keepsDerivedRddsWithoutALoss() {
-    JavaRDD<Row> base = createFlaggedRows();
-    JavaRDD<Row> redrawn =
-        base.filter(row -> row.getBoolean(1)).map(row -> drawRow(row.getLong(0))).cache();
-    Dataset<Row> rows = toDataFrame(redrawn).union(toDataFrame(base).where("NOT flag"));
-    List<String> expected = collectSortedJson(rows);
-    assertPublished(rows);
+  void keepsAPublishedCacheAndItsInputWhenAnotherCacheIsLost(@TempDir Path directory) {
+    Dataset<Row> input = spark.range(0, 2000, 1, 3).toDF().cache();
+    Dataset<Row> published = addFlag(input).cache();
+    assertPublished(published);
+    List<String> expected = collectSortedJson(readTable(spark, table));
+    Dataset<Row> other = createFlaggedCache();
+    Dataset<Row> ids =
+        addLoss(other.where("flag"), getLastPersistedId(), directory)
+            .union(other.where("NOT flag"));
+    assertPublished(published.join(ids.select("id"), "id"));
+    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(3);
     assertThat(collectSortedJson(readTable(spark, table))).isEqualTo(expected);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsACacheThatWasFilledAfterItsRdd(
-      boolean isPlannedEarly, @TempDir Path dimension, @TempDir Path facts) {
-    Dataset<Row> base = toDataFrame(createFlaggedRows());
-    UDF0<Long> drawKey = () -> ThreadLocalRandom.current().nextLong();
-    Dataset<Row> keyed =
-        base.withColumn(
-                "key", functions.udf(drawKey, DataTypes.LongType).asNondeterministic().apply())
-            .cache();
-    if (isPlannedEarly) {
-      keyed.javaRDD();
-    }
-    assertPublished(base.join(spark.range(2000), "id"));
-    createWriter(keyed, "overwrite").save(dimension.toString());
-    createWriter(keyed.join(spark.range(2000), "id"), "overwrite").save(facts.toString());
-    assertThat(readTable(spark, facts).except(readTable(spark, dimension)).count()).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void discardsACacheThatWasFilledFromAnOutdatedRdd(boolean isShuffled) {
-    JavaRDD<Row> base = createFlaggedRows();
-    JavaRDD<Row> half = base.filter(row -> row.getBoolean(1));
-    JavaRDD<Row> outdated = isShuffled ? half.repartition(2) : half.cache();
-    Dataset<Row> flagged = toDataFrame(outdated).cache();
-    Dataset<Row> others = toDataFrame(base).where("NOT flag");
-    outdated.count();
-    removePartition(base.id());
-    assertPublished(others.union(toDataFrame(base).where("flag")));
-    flagged.count();
-    assertPublished(flagged.union(others));
-  }
-
   @Test
-  void keepsACacheOfAPartlyComputedRdd(@TempDir Path dimension, @TempDir Path facts) {
-    Dataset<Row> base = toDataFrame(createFlaggedRows());
-    UDF0<Long> drawKey = () -> ThreadLocalRandom.current().nextLong();
-    Dataset<Row> keyed =
-        base.withColumn("key", functions.udf(drawKey, DataTypes.LongType).apply()).cache();
-    keyed.first();
-    assertPublished(base.join(spark.range(2000), "id"));
-    createWriter(keyed, "overwrite").save(dimension.toString());
-    createWriter(keyed.join(spark.range(2000), "id"), "overwrite").save(facts.toString());
-    assertThat(readTable(spark, facts).except(readTable(spark, dimension)).count()).isZero();
+  void acceptsARecomputedCacheThatIsReproducible() {
+    Dataset<Row> base = spark.range(0, 2000, 1, 2).selectExpr("id", "id % 2 = 0 AS flag").cache();
+    assertPublished(base);
+    removePartition(getLastPersistedId());
+    assertPublished(uniteHalves(toDataFrame(base.javaRDD())));
   }
 
-  /** Expected to fail: these rows have no lineage, and Spark keeps no record of the loss. */
   @ParameterizedTest
-  @ValueSource(strings = {"collect", "checkpoint"})
-  void publishesOneComputationBehindMaterializedRows(String form) {
-    JavaRDD<Row> base = createFlaggedRows();
-    Dataset<Row> half = toDataFrame(base).where("flag");
-    Dataset<Row> flagged =
-        form.equals("collect")
-            ? spark.createDataFrame(half.collectAsList(), half.schema())
-            : half.localCheckpoint();
-    removePartition(base.id());
-    expectFailure(() -> assertPublished(flagged.union(toDataFrame(base).where("NOT flag"))));
+  @ValueSource(strings = {"intact", "lost", "recomputed", "lostDuringWrite"})
+  void refusesACacheAndItsRddOnlyAfterALoss(String fault, @TempDir Path directory) {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    Dataset<Row> flagged = toDataFrame(base.where("flag").javaRDD().cache());
+    flagged.count();
+    if (fault.equals("intact")) {
+      assertPublished(flagged.union(base.where("NOT flag")));
+      return;
+    }
+    if (fault.equals("lostDuringWrite")) {
+      flagged = addLoss(flagged, baseId, directory);
+    } else {
+      removePartition(baseId);
+    }
+    if (fault.equals("recomputed")) {
+      base.count();
+    }
+    assertRefused(flagged.union(base.where("NOT flag")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT explode((SELECT collect_list(id) FROM flags WHERE flag)), true",
+        "SELECT /*+ BROADCAST(flags) */ * FROM range(2000) JOIN flags USING (id) WHERE flag"
+      })
+  void refusesALostCacheWhoseRowsAnRddHoldsOutsideItsLineage(String sql) {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    base.createOrReplaceTempView("flags");
+    Dataset<Row> flagged = toDataFrame(spark.sql(sql).javaRDD());
+    removePartition(baseId);
+    assertRefused(flagged.union(base.where("NOT flag")));
   }
 
   @ParameterizedTest
@@ -269,73 +281,39 @@ final class CacheRecomputationTest {
     assertPublished(broadcastIntoRdd(base.where("flag")).union(base.where("NOT flag")));
   }
 
-  @Test
-  void publishesALostCacheThatWasBroadcastAfterAnRddWasCreated() {
-    Dataset<Row> base = createFlaggedCache();
-    int baseId = getLastPersistedId();
-    base.collectAsList();
-    Dataset<Row> independent = broadcastIntoRdd(spark.range(1000).selectExpr("id", "true AS flag"));
-    spark.range(2000).join(functions.broadcast(base), "id").count();
-    removePartition(baseId);
-    assertPublished(independent.union(base.where("id >= 1000")));
-  }
-
-  /** Expected to fail: Spark does not record which jobs computed a subquery. */
-  @Test
-  void publishesOneComputationOfACacheAndASubqueryBehindAnRdd() {
-    Dataset<Row> base = createFlaggedCache();
-    int baseId = getLastPersistedId();
-    base.createOrReplaceTempView("flags");
-    Dataset<Row> flagged =
-        toDataFrame(
-            spark
-                .sql("SELECT explode((SELECT collect_list(id) FROM flags WHERE flag)), true")
-                .javaRDD());
-    removePartition(baseId);
-    expectFailure(() -> assertPublished(flagged.union(base.where("NOT flag"))));
-  }
-
-  /** Expected to fail: the cache is in no lineage, and Spark does not record a broadcast's RDD. */
-  @Test
-  void publishesOneComputationOfTwoBroadcastsBehindRdds() {
-    Dataset<Row> base = createFlaggedCache();
-    int baseId = getLastPersistedId();
-    Dataset<Row> flagged = broadcastIntoRdd(base.where("flag"));
-    removePartition(baseId);
-    expectFailure(() -> assertPublished(flagged.union(broadcastIntoRdd(base.where("NOT flag")))));
-  }
-
-  @Test
-  void acceptsTheRddOfACacheThatOnlyACountHasBroadcast() {
-    Dataset<Row> base = createFlaggedCache();
-    int baseId = getLastPersistedId();
-    spark.range(10).join(functions.broadcast(base), "id").count();
-    removePartition(baseId);
-    assertPublished(toDataFrame(base.javaRDD()));
-  }
-
-  /** Expected to fail: an RDD can share the plan of a collected DataFrame, and its broadcasts. */
-  @Test
-  void acceptsTheRddOfACacheThatOnlyACollectHasBroadcast() {
-    Dataset<Row> base = createFlaggedCache();
-    int baseId = getLastPersistedId();
-    spark.range(10).join(functions.broadcast(base), "id").collectAsList();
-    removePartition(baseId);
-    Throwable refusal = catchThrowable(() -> assertPublished(toDataFrame(base.javaRDD())));
-    expectFailure(() -> assertThat(refusal).isNull());
-    assertThat(refusal).hasMessageContaining("fill it with count()");
-  }
-
   private static Dataset<Row> createFlaggedCache() {
-    UDF0<Boolean> drawFlag = () -> ThreadLocalRandom.current().nextBoolean();
-    Dataset<Row> base =
-        spark
-            .range(0, 2000, 1, 2)
-            .withColumn(
-                "flag", functions.udf(drawFlag, DataTypes.BooleanType).asNondeterministic().apply())
-            .cache();
+    Dataset<Row> base = addFlag(spark.range(0, 2000, 1, 2).toDF()).cache();
     base.count();
     return base;
+  }
+
+  private static Dataset<Row> addFlag(Dataset<Row> rows) {
+    UDF0<Boolean> drawFlag = () -> ThreadLocalRandom.current().nextBoolean();
+    return rows.withColumn(
+        "flag", functions.udf(drawFlag, DataTypes.BooleanType).asNondeterministic().apply());
+  }
+
+  private static Dataset<Row> uniteHalves(Dataset<Row> rows) {
+    return rows.where("flag").union(rows.where("NOT flag"));
+  }
+
+  /** The first task that reads {@code rows} removes a partition of the RDD {@code rddId}. */
+  private static Dataset<Row> addLoss(Dataset<Row> rows, int rddId, Path markerDirectory) {
+    String marker = markerDirectory.resolve("evicted").toString();
+    return addFault(
+        rows,
+        context -> {
+          if (claimMarker(marker)) {
+            removePartition(rddId);
+          }
+        });
+  }
+
+  private void assertRefused(Dataset<Row> query) {
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> createWriter(query, "overwrite").save(table.toString()))
+          .hasMessageContainingAll("more than once", "unpersist()");
+    }
   }
 
   private static int getLastPersistedId() {
@@ -345,50 +323,6 @@ final class CacheRecomputationTest {
 
   private static Dataset<Row> broadcastIntoRdd(Dataset<Row> rows) {
     return toDataFrame(spark.range(2000).join(functions.broadcast(rows), "id").javaRDD());
-  }
-
-  @Test
-  void discardsACoalescedRddOfALostPartition() {
-    JavaRDD<Row> base = createFlaggedRows();
-    JavaRDD<Row> half = base.filter(row -> row.getBoolean(1)).coalesce(1).cache();
-    half.count();
-    SparkEnv.get().blockManager().removeBlock(new RDDBlockId(base.id(), 1), true);
-    assertPublished(toDataFrame(half).union(toDataFrame(base).where("NOT flag")));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"lost", "recomputed", "lostDuringWrite"})
-  void publishesOneComputationOfACacheAndItsRdd(String fault, @TempDir Path directory) {
-    UDF0<Boolean> drawFlag = () -> ThreadLocalRandom.current().nextBoolean();
-    Dataset<Row> base =
-        spark
-            .range(0, 2000, 1, 2)
-            .withColumn(
-                "flag", functions.udf(drawFlag, DataTypes.BooleanType).asNondeterministic().apply())
-            .cache();
-    base.count();
-    int baseId =
-        Collections.max(
-            JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().keySet());
-    Dataset<Row> flagged = toDataFrame(base.where("flag").javaRDD().cache());
-    flagged.count();
-    String marker = directory.resolve("evicted").toString();
-    if (fault.equals("lostDuringWrite")) {
-      flagged =
-          addFault(
-              flagged,
-              context -> {
-                if (claimMarker(marker)) {
-                  removePartition(baseId);
-                }
-              });
-    } else {
-      removePartition(baseId);
-    }
-    if (fault.equals("recomputed")) {
-      base.count();
-    }
-    assertPublished(flagged.union(base.where("NOT flag")));
   }
 
   private static JavaRDD<Row> createFlaggedRows() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -108,6 +109,7 @@ final class ConnectorTest {
         "partition-by | absent | absent",
         "target-file-size-bytes | 0 | at least 1",
         "partitionOverwriteMode | some | expected static or dynamic",
+        "if-committed | ignore | expected compare or skip",
         "s3.access-key-id | a | must be set together"
       })
   void refusesInvalidOptionsBeforeWriting(String name, String value, String expectedMessage) {
@@ -223,6 +225,28 @@ final class ConnectorTest {
   }
 
   @Test
+  void keepsThePartitioningInAnOverwriteUnlessItIsRemoved() {
+    createWriter(createRows(0, 9), "overwrite").partitionBy("region").save(table.toString());
+    createWriter(createRows(9, 18), "overwrite").save(table.toString());
+    assertThat(readMetadataTable(spark, table, "partitions").count()).isEqualTo(3);
+    Dataset<Row> ids = createRows(0, 9).select("id");
+    assertThatThrownBy(() -> createWriter(ids, "overwrite").save(table.toString()))
+        .hasMessageContainingAll("partition-by", "unpartitioned");
+    for (DataFrameWriter<Row> contradictory :
+        List.of(
+            createWriter(ids, "overwrite").partitionBy("id"),
+            createWriter(createRows(0, 9), "append"),
+            createWriter(createRows(0, 9), "overwrite")
+                .option("partitionOverwriteMode", "dynamic"))) {
+      assertThatThrownBy(() -> contradictory.option("unpartitioned", true).save(table.toString()))
+          .hasMessageFindingMatch("unpartitioned excludes|cannot change the partitioning");
+    }
+    createWriter(ids, "overwrite").option("unpartitioned", true).save(table.toString());
+    assertThat(readMetadataTable(spark, table, "partitions").count()).isEqualTo(1);
+    assertRows(ids);
+  }
+
+  @Test
   void startsANewFileAtTheTargetSize() {
     Dataset<Row> rows = createRows(0, 2000).coalesce(1);
     createWriter(rows, "overwrite").option("target-file-size-bytes", 8000).save(table.toString());
@@ -258,27 +282,15 @@ final class ConnectorTest {
   }
 
   @Test
-  void acceptsARetryThatBuildsItsDataFrameAgain() {
-    String sql = "WITH numbers AS (SELECT id, rand() AS x FROM range(10)) SELECT * FROM numbers";
-    for (int attempt = 0; attempt < 2; attempt++) {
-      createWriter(spark.sql(sql), "append").option("job-id", "nightly").save(table.toString());
-    }
-    assertThat(readTable(spark, table).count()).isEqualTo(10);
-  }
-
-  @Test
-  void doesNotRunTheQueryOfACommittedJobId() {
-    String pointer = table.resolve("metadata/version-hint.text").toString();
-    Dataset<Row> rows =
-        TaskFaults.addFault(
-            createRows(0, 10), context -> assertThat(Path.of(pointer)).doesNotExist());
+  void writesNoFileUnderACommittedJobId() {
+    Dataset<Row> rows = createRows(0, 10);
     createWriter(rows, "append").option("job-id", "nightly").save(table.toString());
     long fileCount = countFiles(table, ".*");
-    Dataset<Row> failingRows = rows.repartition(3);
-    createWriter(failingRows, "append").option("job-id", "nightly").save(table.toString());
+    Dataset<Row> retriedRows = rows.repartition(3);
+    createWriter(retriedRows, "append").option("job-id", "nightly").save(table.toString());
     assertThatThrownBy(
             () ->
-                createWriter(failingRows, "overwrite")
+                createWriter(retriedRows, "overwrite")
                     .option("job-id", "nightly")
                     .save(table.toString()))
         .hasMessageContaining("other options");
@@ -288,7 +300,6 @@ final class ConnectorTest {
 
   @Test
   void refusesAnOverwriteIfTheTableChangedDuringAShuffleStage() throws Exception {
-    createWriter(createRows(0, 5), "overwrite").save(table.toString());
     String location = table.toString();
     UDF1<Long, Boolean> waitForSecondVersion =
         id -> {
@@ -303,20 +314,24 @@ final class ConnectorTest {
                     .udf(waitForSecondVersion, DataTypes.BooleanType)
                     .apply(functions.col("id")))
             .repartition(2);
-    Runnable overwrite =
-        () -> createWriter(rows, "overwrite").option("job-id", "slow").save(location);
-    CompletableFuture<Void> firstRun = CompletableFuture.runAsync(overwrite);
+    DataFrameWriter<Row> overwrite = createWriter(rows, "overwrite").option("job-id", "slow");
+    CompletableFuture<Void> firstRun =
+        CompletableFuture.runAsync(
+            () -> {
+              createWriter(createRows(0, 5), "overwrite").save(location);
+              overwrite.save(location);
+            });
     waitUntil(() -> Files.exists(table.resolve("started")));
     createWriter(createRows(5, 8), "append").save(location);
     assertThatThrownBy(firstRun::get).hasMessageContaining("Commit of job 'slow' refused");
     assertRows(createRows(0, 8));
-    overwrite.run();
+    overwrite.option("base-version", 2).save(location);
     assertRows(createRows(10, 11));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void publishesOnceIfAPausedDriverResumesAfterItsRerun(boolean isSameQuery) throws Exception {
+  void publishesOnceIfAPausedDriverResumesAfterItsRerun(boolean hasSameRows) throws Exception {
     String location = table.toString();
     Dataset<Row> pausedRows =
         TaskFaults.addFault(
@@ -333,16 +348,15 @@ final class ConnectorTest {
         () ->
             Files.exists(table.resolve("paused"))
                 && countFiles(table, TaskFaults.RECORD_PATTERN) == 1);
-    Dataset<Row> rerunRows =
-        isSameQuery ? pausedRows : TaskFaults.addFault(createRows(0, 30), context -> {});
+    Dataset<Row> rerunRows = hasSameRows ? createRows(0, 30) : createRows(1, 31);
     createWriter(rerunRows.repartition(3), "append").option("job-id", "nightly").save(location);
-    if (isSameQuery) {
+    if (hasSameRows) {
       pausedRun.get();
     } else {
       assertThatThrownBy(pausedRun::get).hasMessageContaining("version 1");
     }
     assertThat(readPointer(table)).startsWith("00001");
-    assertRows(createRows(0, 30));
+    assertRows(rerunRows);
   }
 
   @Test

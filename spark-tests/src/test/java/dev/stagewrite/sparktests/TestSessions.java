@@ -1,7 +1,7 @@
 package dev.stagewrite.sparktests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.UUID;
@@ -18,11 +19,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.apache.spark.sql.streaming.Trigger;
 
 /** Creates Spark sessions, and reads tables with Iceberg's own Spark runtime. */
 final class TestSessions {
@@ -99,26 +101,30 @@ final class TestSessions {
     Thread.interrupted();
   }
 
-  /** Marks the assertion of a known issue. */
-  static void expectFailure(ThrowingCallable assertion) {
-    assertThatThrownBy(assertion).isInstanceOf(AssertionError.class);
-  }
-
   static String getMetadataFile(Path table) {
     return table.resolve("metadata/" + readPointer(table) + ".metadata.json").toString();
   }
 
-  static void restoreFirstVersion(Path table, Path logDirectory) throws Exception {
-    Process rollback =
-        new ProcessBuilder(
-                System.getProperty("stagewrite.project-directory") + "/bin/stagewrite",
-                "rollback",
-                "--table=" + table,
-                "--version=1")
-            .redirectErrorStream(true)
-            .redirectOutput(logDirectory.resolve("log").toFile())
-            .start();
-    assertThat(rollback.waitFor()).as("%s", Files.readString(logDirectory.resolve("log"))).isZero();
+  /** Runs a command of {@code bin/stagewrite} on {@code table}, in another process. */
+  static void runCommand(Path table, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add(0, System.getProperty("stagewrite.project-directory") + "/bin/stagewrite");
+    command.add("--table=" + table);
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as("%s", output).isZero();
+  }
+
+  /** Passes the available micro-batches of {@code rows} to {@code writer}. */
+  static void runStream(
+      Dataset<Row> rows, Path checkpoint, VoidFunction2<Dataset<Row>, Long> writer)
+      throws Exception {
+    rows.writeStream()
+        .foreachBatch(writer)
+        .option("checkpointLocation", checkpoint.toString())
+        .trigger(Trigger.AvailableNow())
+        .start()
+        .awaitTermination();
   }
 
   /** Like a thread of a pool, it has none of the caller's local properties. */

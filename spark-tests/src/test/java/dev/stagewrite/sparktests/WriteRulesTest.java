@@ -11,18 +11,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.List;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
-import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
-import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -123,24 +120,6 @@ final class WriteRulesTest {
   }
 
   @Test
-  void refusesAnotherQueryUnderACommittedJobId() {
-    List.of("a", "b").forEach(name -> spark.range(3).write().parquet(directory + "/" + name));
-    Dataset<Row> rows = spark.read().parquet(directory + "/a");
-    appendRows(rows.where("id < 100"), "nightly");
-    appendRows(rows.where("id < 100").repartition(2), "nightly");
-    for (Dataset<Row> other :
-        List.of(
-            rows,
-            rows.where("id < 101"),
-            rows.where("id > 100"),
-            spark.read().parquet(directory + "/b").where("id < 100"))) {
-      assertThatThrownBy(() -> appendRows(other, "nightly"))
-          .hasMessageContaining("committed by another query");
-    }
-    assertThat(readTable(spark, table).count()).isEqualTo(3);
-  }
-
-  @Test
   void refusesAnOutdatedScanOfATableThatIsWrittenThroughALink() throws Exception {
     appendRows(spark.range(1).toDF(), "a");
     Dataset<Row> outdatedRows = readTable(spark, table);
@@ -159,35 +138,6 @@ final class WriteRulesTest {
         spark.range(3).toDF().observe(observation, functions.expr("count(*) AS row_count")), "a");
     assertThat((Object) spark.conf().getAll()).isEqualTo(settings);
     assertThat(observation.getAsJava()).containsEntry("row_count", 3L);
-  }
-
-  @Test
-  void replaysACommittedMicroBatchOfAStatefulStream() throws Exception {
-    spark.range(10).write().parquet(directory + "/input");
-    assertThatThrownBy(() -> runStream(true)).hasStackTraceContaining("Failed after the commit");
-    runStream(false);
-    assertThat(readTable(spark, table).count()).isEqualTo(10);
-  }
-
-  private void runStream(boolean isFailing) throws Exception {
-    VoidFunction2<Dataset<Row>, Long> writer =
-        (rows, batchId) -> {
-          appendRows(rows, "stream-" + batchId);
-          if (isFailing) {
-            throw new IllegalStateException("Failed after the commit");
-          }
-        };
-    spark
-        .readStream()
-        .schema("id long")
-        .parquet(directory + "/input")
-        .dropDuplicates("id")
-        .writeStream()
-        .foreachBatch(writer)
-        .option("checkpointLocation", directory + "/checkpoint")
-        .trigger(Trigger.AvailableNow())
-        .start()
-        .awaitTermination();
   }
 
   private void appendRows(Dataset<Row> rows, String jobId) {

@@ -1,104 +1,101 @@
 package dev.stagewrite.spark;
 
-import static scala.jdk.javaapi.CollectionConverters.asJava;
-
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.execution.CachedData;
-import org.apache.spark.sql.execution.SparkPlan;
-import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.SQLExecutionRDD;
 import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
-import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
-import org.apache.spark.sql.types.DataTypes;
-import scala.collection.Seq;
-import scala.jdk.javaapi.OptionConverters;
 
 /**
- * Keeps two computations of a cached partition out of one version.
+ * Keeps two computations of a cached partition out of the published rows.
  *
  * <p>Spark recomputes a lost partition silently. Shuffle checksums ignore row order, so they miss a
  * change in what depends on it, such as {@code monotonically_increasing_id()} or {@code first()}.
- * The guard fills each cache before the query runs, and detects any later computation.
+ * The guard fills each irreproducible cache before the query runs, and detects any later
+ * computation. The query is then repeated with cleared caches.
+ *
+ * <p>A cache is pinned once its rows may exist elsewhere: in a table, or behind an RDD. A pinned
+ * cache is never cleared, and its recomputation refuses every write that reads it.
  */
 final class CacheGuard {
-  /** Operators whose set of result rows does not depend on the order of their input rows. */
-  private static final Set<String> ORDER_INDEPENDENT_OPERATORS =
-      Set.of(
-          "Project",
-          "Filter",
-          "Join",
-          "Union",
-          "Generate",
-          "Aggregate",
-          "Distinct",
-          "Sort",
-          "Repartition",
-          "RepartitionByExpression",
-          "SubqueryAlias",
-          "View",
-          "ResolvedHint",
-          "WithCTE",
-          "CTERelationDef",
-          "CTERelationRef",
-          "LogicalRelation",
-          "DataSourceV2Relation",
-          "LocalRelation",
-          "OneRowRelation",
-          "Range");
+  /** The keys are the RDDs of the caches' rows, which {@code unpersist()} replaces. */
+  private static final Map<RDD<?>, Computation> PINNED_COMPUTATIONS =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
-  private final List<FilledCache> caches = new ArrayList<>();
-  private final List<CacheLocations> locations = new ArrayList<>();
-  private final RddGuard rdds;
+  private final SparkSession session;
+  private final LogicalPlan query;
+  private final List<FilledCache> filledCaches = new ArrayList<>();
 
   /** Spark's statistics of a cached DataFrame count the rows of every computation. */
-  private record FilledCache(CachedRDDBuilder builder, long expectedRowCount) {}
-
-  /** Fills the caches that {@code query} reads, except those that are provably reproducible. */
-  CacheGuard(SparkSession session, LogicalPlan query) {
-    rdds = new RddGuard(session, query);
-    List<CachedRDDBuilder> builders = listGuardedCaches(session, query);
-    for (CachedRDDBuilder builder : builders) {
-      if (!isReproducible(builder.logicalPlan())) {
-        long rowCount = countRows(builder);
-        // An earlier recomputation matters only if another cache may derive from the lost rows.
-        caches.add(
-            new FilledCache(
-                builder, builders.size() > 1 ? rowCount : builder.rowCountStats().sum()));
-        locations.add(CacheLocations.readLocations(builder.cachedColumnBuffers()));
-      }
+  private record Computation(long expectedRowCount, CacheLocations locations) {
+    boolean isIntact(CachedRDDBuilder cache) {
+      // The statistics miss a computation by a task that failed afterwards.
+      return cache.rowCountStats().sum() <= expectedRowCount && locations.hasLiveReplicas();
     }
   }
 
-  /** Also detects any later computation of the filled {@code cache}. */
-  void addCache(CachedRDDBuilder cache) {
-    caches.add(new FilledCache(cache, cache.rowCountStats().sum()));
-    locations.add(CacheLocations.readLocations(cache.cachedColumnBuffers()));
+  private record FilledCache(CachedRDDBuilder builder, RDD<?> buffers, Computation computation) {}
+
+  /** Fills the caches that {@code query} reads, except those that are provably reproducible. */
+  CacheGuard(SparkSession session, LogicalPlan query) {
+    this.session = session;
+    this.query = query;
+    Set<RDD<?>> lineage = PlanNodes.listInputRdds(query);
+    // A DataFrame's RDD can hold the rows of any earlier cache, in a shuffle, broadcast or
+    // subquery.
+    int lastSqlRddId =
+        lineage.stream()
+            .filter(SQLExecutionRDD.class::isInstance)
+            .mapToInt(RDD::id)
+            .max()
+            .orElse(-1);
+    List<CachedRDDBuilder> caches = listGuardedCaches(lineage);
+    for (CachedRDDBuilder cache : caches) {
+      if (CachedDataFrames.isReproducible(cache.logicalPlan())) {
+        continue;
+      }
+      RDD<?> buffers = cache.cachedColumnBuffers();
+      boolean mayBeBehindRdd = buffers.id() < lastSqlRddId;
+      long rowCount = countRows(cache);
+      // An earlier recomputation matters only if another input may derive from the lost rows.
+      Computation computation =
+          new Computation(
+              caches.size() > 1 || mayBeBehindRdd ? rowCount : cache.rowCountStats().sum(),
+              CacheLocations.readLocations(buffers));
+      if (mayBeBehindRdd) {
+        PINNED_COMPUTATIONS.putIfAbsent(buffers, computation);
+      }
+      Computation pinned = PINNED_COMPUTATIONS.get(buffers);
+      if (pinned != null && !(pinned.isIntact(cache) && computation.isIntact(cache))) {
+        throw StagewriteException.of(
+            ErrorCode.FAILURE,
+            "Spark computed a partition of the cached DataFrame with columns %s more than once, and a table or an RDD may hold the rows of an earlier computation. This write published nothing. Call unpersist() on the DataFrame, cache it again and fill it with count(), then repeat every RDD and write that used it. After localCheckpoint(), Spark fails instead of recomputing",
+            List.of(cache.cachedPlan().schema().fieldNames()));
+      }
+      filledCaches.add(new FilledCache(cache, buffers, computation));
+    }
   }
 
   /**
    * Computes the missing partitions of {@code cache}, and returns its row count, including equal
    * copies. Its statistics exceed that count if a computation was lost or had another result.
    */
-  static long countRows(CachedRDDBuilder cache) {
+  private static long countRows(CachedRDDBuilder cache) {
     long rowCount =
         cache
             .cachedColumnBuffers()
@@ -112,144 +109,86 @@ final class CacheGuard {
   }
 
   /**
-   * Returns the irreproducible caches that {@code query} reads both as a DataFrame and through an
-   * RDD, by the RDD of their buffers.
+   * Returns the caches that the query or its RDDs scan, and each nested one that has several scans
+   * or is pinned below an unpinned one.
    */
-  static Map<RDD<?>, CachedRDDBuilder> findCachesReadByRdds(
-      SparkSession session, LogicalPlan query) {
-    Set<RDD<?>> rdds = PlanNodes.listInputRdds(query, rdd -> true);
-    Set<String> names =
-        rdds.stream()
-            .filter(RddGraph::isPersisted)
-            .map(RDD::name)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toSet());
-    Map<RDD<?>, CachedRDDBuilder> cacheByRdd = new HashMap<>();
-    if (!names.isEmpty()) {
-      listIrreproducibleCaches(session, query)
-          // cachedColumnBuffers() would start to compute any other cache.
-          .filter(cache -> names.contains(cache.cachedName()))
-          .forEach(cache -> cacheByRdd.put(cache.cachedColumnBuffers(), cache));
-    }
-    cacheByRdd.keySet().retainAll(rdds);
-    return cacheByRdd;
-  }
-
-  /** Includes nested caches. */
-  static Stream<CachedRDDBuilder> listIrreproducibleCaches(
-      SparkSession session, LogicalPlan query) {
-    return PlanNodes.listOperators(query)
-        .flatMap(plan -> findCache(session, plan).stream())
-        .filter(cache -> !isReproducible(cache.logicalPlan()));
-  }
-
-  /** Returns the irreproducible caches whose filled buffers are among {@code rdds}. */
-  static Stream<CachedRDDBuilder> listCachesOfLineage(SparkSession session, Set<RDD<?>> rdds) {
-    Seq<?> entries =
-        (Seq<?>) RddDigest.readField(session.sharedState().cacheManager(), "cachedData");
-    return asJava(entries).stream()
-        .map(entry -> ((CachedData) entry).cachedRepresentation().cacheBuilder())
-        // cachedColumnBuffers() would start to compute an unfilled cache.
-        .filter(
-            cache -> !cache.rowCountStats().isZero() && rdds.contains(cache.cachedColumnBuffers()))
-        .filter(cache -> !isReproducible(cache.logicalPlan()));
-  }
-
-  /** Returns the caches that the query scans itself, and nested ones that have several scans. */
   @SuppressWarnings("ReferenceEquality") // Equal builders may hold different rows.
-  private static List<CachedRDDBuilder> listGuardedCaches(SparkSession session, LogicalPlan query) {
+  private List<CachedRDDBuilder> listGuardedCaches(Set<RDD<?>> lineage) {
+    Map<RDD<?>, CachedRDDBuilder> cacheByBuffers = CachedDataFrames.mapBuffersToCaches(session);
     List<CachedRDDBuilder> outermost =
-        PlanNodes.listOperators(QueryWriter.planQuery(session, query).withCachedData())
-            .filter(InMemoryRelation.class::isInstance)
-            .map(scan -> ((InMemoryRelation) scan).cacheBuilder())
+        Stream.concat(
+                PlanNodes.listOperators(QueryWriter.planQuery(session, query).withCachedData())
+                    .filter(InMemoryRelation.class::isInstance)
+                    .map(scan -> ((InMemoryRelation) scan).cacheBuilder()),
+                lineage.stream().map(cacheByBuffers::get).filter(Objects::nonNull))
             .toList();
-    // A builder's equality ignores its state.
     Set<CachedRDDBuilder> guarded = Collections.newSetFromMap(new IdentityHashMap<>());
     Set<CachedRDDBuilder> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     guarded.addAll(outermost);
     Deque<CachedRDDBuilder> pending = new ArrayDeque<>(outermost);
     while (!pending.isEmpty()) {
-      CachedRDDBuilder builder = pending.pop();
-      if (visited.add(builder)) {
-        listScannedCaches(builder.cachedPlan()).forEach(pending::push);
-      } else if (findCache(session, builder.logicalPlan()).orElse(null) == builder) {
+      CachedRDDBuilder cache = pending.pop();
+      if (visited.add(cache)) {
+        for (CachedRDDBuilder nested :
+            CachedDataFrames.listScannedCaches(cache.cachedPlan()).toList()) {
+          pending.push(nested);
+          if (isPinned(nested) && !isPinned(cache)) {
+            guarded.add(nested);
+          }
+        }
+      } else if (CachedDataFrames.findCache(session, cache.logicalPlan()).orElse(null) == cache) {
         // Filling a cache that the user has unpersisted would persist it again.
-        guarded.add(builder);
+        guarded.add(cache);
       }
     }
     return guarded.stream()
-        .sorted(Comparator.comparingLong(builder -> builder.rowCountStats().id()))
+        .sorted(Comparator.comparingLong(cache -> cache.rowCountStats().id()))
         .toList();
   }
 
-  private static Stream<CachedRDDBuilder> listScannedCaches(SparkPlan plan) {
-    if (plan instanceof InMemoryTableScanExec scan) {
-      return Stream.of(scan.relation().cacheBuilder());
-    }
-    if (plan instanceof AdaptiveSparkPlanExec adaptive) {
-      return listScannedCaches(adaptive.inputPlan());
-    }
-    return Stream.concat(asJava(plan.children()).stream(), asJava(plan.subqueries()).stream())
-        .flatMap(CacheGuard::listScannedCaches);
+  private static boolean isPinned(CachedRDDBuilder cache) {
+    return CachedDataFrames.findBuffers(cache).filter(PINNED_COMPUTATIONS::containsKey).isPresent();
   }
 
-  private static Optional<CachedRDDBuilder> findCache(SparkSession session, LogicalPlan plan) {
-    return OptionConverters.toJava(
-            session.sharedState().cacheManager().lookupCachedData(session, plan))
-        .map(data -> data.cachedRepresentation().cacheBuilder());
+  /** Throws if a cached partition may have been computed again since the constructor filled it. */
+  void checkCaches() {
+    if (!filledCaches.stream().allMatch(cache -> cache.computation().isIntact(cache.builder()))) {
+      throw new InconsistentInputException("a cached DataFrame");
+    }
+  }
+
+  /** Pins the query's irreproducible caches, nested ones included, whose rows a table now gets. */
+  void pinCaches() {
+    filledCaches.forEach(
+        cache -> PINNED_COMPUTATIONS.putIfAbsent(cache.buffers(), cache.computation()));
+    for (CachedRDDBuilder cache : CachedDataFrames.listCaches(session, query).toList()) {
+      RDD<?> buffers = CachedDataFrames.findBuffers(cache).orElse(null);
+      if (buffers != null
+          && !isPinned(cache)
+          && !CachedDataFrames.isReproducible(cache.logicalPlan())) {
+        CacheLocations locations = CacheLocations.readLocations(buffers);
+        // The first computation of a missing partition would count as a second one.
+        if (locations.isComplete() || cache.isCachedColumnBuffersLoaded()) {
+          PINNED_COMPUTATIONS.putIfAbsent(
+              buffers, new Computation(cache.rowCountStats().sum(), locations));
+        }
+      }
+    }
   }
 
   /**
-   * Empties those cached DataFrames of {@code query} that are {@code isOutdated}. They stay
-   * registered and get new shuffles.
+   * Empties the caches of {@code query}, except the pinned ones and their inputs. Spark also
+   * empties every cache that contains a cleared one.
    */
-  static void clearCaches(
-      SparkSession session, LogicalPlan query, Predicate<CachedRDDBuilder> isOutdated) {
-    List<LogicalPlan> plans = new ArrayList<>(PlanNodes.listOperators(query).toList());
-    // Inner caches come first, so that an outer one is planned last, and scans them.
-    Collections.reverse(plans);
-    Set<CachedRDDBuilder> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (LogicalPlan plan :
-        plans.stream()
-            .filter(
-                plan ->
-                    findCache(session, plan).filter(visited::add).filter(isOutdated).isPresent())
-            .toList()) {
-      // Spark plans the caches that contain this one newest first, and so without it. That reverses
-      // their order, and the second call connects them again.
-      session.sharedState().cacheManager().recacheByPlan(session, plan);
-      session.sharedState().cacheManager().recacheByPlan(session, plan);
-    }
-  }
-
-  private static boolean isReproducible(LogicalPlan plan) {
-    return PlanNodes.listOperators(plan)
-        .allMatch(
-            operator ->
-                ORDER_INDEPENDENT_OPERATORS.contains(operator.nodeName())
-                    && PlanNodes.listExpressions(operator).allMatch(CacheGuard::isReproducible));
-  }
-
-  private static boolean isReproducible(Expression expression) {
-    if (!(expression instanceof AggregateFunction)) {
-      return expression.deterministic();
-    }
-    return switch (expression.nodeName()) {
-      case "Count", "Min", "Max" -> true;
-      case "Sum", "Average" -> !expression.dataType().equals(DataTypes.DoubleType);
-      default -> false;
-    };
-  }
-
-  /** Throws if a cached partition may have been computed again. */
-  void checkCaches() {
-    rdds.checkRdds();
-    for (FilledCache cache : caches) {
-      if (cache.builder().rowCountStats().sum() > cache.expectedRowCount()) {
-        throw new InconsistentInputException("a cached DataFrame");
-      }
-    }
-    // The statistics miss a computation by a task that failed afterwards.
-    locations.forEach(CacheLocations::checkExecutors);
+  static void clearUnpinnedCaches(SparkSession session, LogicalPlan query) {
+    Set<CachedRDDBuilder> retained = Collections.newSetFromMap(new IdentityHashMap<>());
+    CachedDataFrames.mapBuffersToCaches(session).values().stream()
+        .filter(CacheGuard::isPinned)
+        .flatMap(
+            cache ->
+                Stream.concat(
+                    Stream.of(cache), CachedDataFrames.listCaches(session, cache.logicalPlan())))
+        .forEach(retained::add);
+    CachedDataFrames.clearCaches(session, query, cache -> !retained.contains(cache));
   }
 }

@@ -2,7 +2,6 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -20,20 +19,11 @@ import org.apache.spark.storage.RDDBlockId;
  * @param replicaSets the distinct sets of executors that hold one partition
  * @param isComplete whether every partition was stored
  */
-record CacheLocations(int rddId, Set<Set<BlockManagerId>> replicaSets, boolean isComplete) {
+record CacheLocations(Set<Set<BlockManagerId>> replicaSets, boolean isComplete) {
   static CacheLocations readLocations(RDD<?> rdd) {
     Set<Set<BlockManagerId>> replicaSets = new HashSet<>(listReplicas(rdd));
     boolean isComplete = !replicaSets.remove(Set.of());
-    return new CacheLocations(rdd.id(), replicaSets, isComplete);
-  }
-
-  static BitSet readStoredIndexes(RDD<?> rdd) {
-    List<Set<BlockManagerId>> replicas = listReplicas(rdd);
-    BitSet indexes = new BitSet();
-    IntStream.range(0, replicas.size())
-        .filter(index -> !replicas.get(index).isEmpty())
-        .forEach(indexes::set);
-    return indexes;
+    return new CacheLocations(replicaSets, isComplete);
   }
 
   static List<Set<BlockManagerId>> listReplicas(RDD<?> rdd) {
@@ -46,12 +36,11 @@ record CacheLocations(int rddId, Set<Set<BlockManagerId>> replicaSets, boolean i
         .toList();
   }
 
-  /** Throws if every executor that held one of the partitions is lost. */
-  void checkExecutors() {
+  /** Returns false if every executor that held one of the partitions is lost. */
+  boolean hasLiveReplicas() {
     Set<BlockManagerId> liveExecutors =
         asJava(SparkEnv.get().blockManager().master().getMemoryStatus()).keySet();
-    if (replicaSets.stream().anyMatch(replicas -> Collections.disjoint(liveExecutors, replicas))) {
-      throw new InconsistentInputException("the cached RDD " + rddId);
-    }
+    return replicaSets.stream()
+        .noneMatch(replicas -> Collections.disjoint(liveExecutors, replicas));
   }
 }

@@ -1,10 +1,7 @@
 package dev.stagewrite.spark;
 
-import dev.stagewrite.core.job.WriteMode;
-import dev.stagewrite.core.table.TableIdentity;
 import java.util.Set;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.classic.SparkSession;
+import java.util.function.Supplier;
 import org.apache.spark.sql.connector.catalog.SupportsWrite;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.connector.write.BatchWrite;
@@ -16,15 +13,12 @@ import org.apache.spark.sql.types.StructType;
 /** The target of one execution of a write's query. */
 final class ExecutionTable implements SupportsWrite, WriteBuilder, Write {
   private final JobRequest request;
-  private final CacheGuard caches;
-  private final SparkSession session;
-  private final LogicalPlan query;
+  private final Supplier<BatchWrite> sinkFactory;
 
-  ExecutionTable(JobRequest request, CacheGuard caches, SparkSession session, LogicalPlan query) {
+  /** Calls {@code sinkFactory} on the query's thread, after planning and before any stage. */
+  ExecutionTable(JobRequest request, Supplier<BatchWrite> sinkFactory) {
     this.request = request;
-    this.caches = caches;
-    this.session = session;
-    this.query = query;
+    this.sinkFactory = sinkFactory;
   }
 
   @Override
@@ -55,15 +49,6 @@ final class ExecutionTable implements SupportsWrite, WriteBuilder, Write {
 
   @Override
   public BatchWrite toBatch() {
-    TableIdentity identity = new TableIdentity(request.table(), request.initialHead());
-    // An append replaces no commit.
-    Set<Long> readVersions =
-        request
-            .initialHead()
-            .filter(head -> request.mode() != WriteMode.APPEND)
-            .map(head -> IndirectReads.findVersions(session, query, new TableReads(identity, head)))
-            .orElseGet(Set::of);
-    return new JobWrite(
-        request.withScans(RunningQuery.listSnapshotIds(identity), readVersions), caches);
+    return sinkFactory.get();
   }
 }

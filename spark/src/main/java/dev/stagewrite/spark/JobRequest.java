@@ -1,10 +1,10 @@
 package dev.stagewrite.spark;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
@@ -19,19 +19,20 @@ import dev.stagewrite.core.table.TableHead;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one write asks of the table.
  *
  * @param initialHead the table's head before the query started
- * @param scannedSnapshotIds the snapshots of the table that the query itself reads
- * @param readVersions the versions of the table from which an overwrite's rows derive
+ * @param baseVersion the version on which the job commits. The plan's may be later, since it is
+ *     written after the shuffle stages
  */
 record JobRequest(
     Table table,
@@ -39,49 +40,79 @@ record JobRequest(
     WriteMode mode,
     StructType schema,
     Optional<TableHead> initialHead,
-    QuerySignature signature,
-    String queryDigest,
-    List<String> scannedSnapshotIds,
-    Set<Long> readVersions) {
-  private static final String QUERY_OPTION = "queryDigest";
+    long baseVersion) {
+  /** The options of a job of release 0.3.0 also have a digest of its query. */
+  private static final String QUERY_DIGEST_OPTION = "queryDigest";
 
-  /**
-   * Returns a copy that knows the query's scans of the table. Throws CONFLICT if one of them is out
-   * of date, unless the user declared a base version.
-   */
-  JobRequest withScans(List<String> snapshotIds, Set<Long> versions) {
-    if (options.baseVersion() == null && initialHead.isPresent()) {
-      String currentId = Long.toString(initialHead.get().metadata().currentSnapshot().snapshotId());
-      if (!snapshotIds.stream().allMatch(currentId::equals)) {
-        throw StagewriteException.of(
-            ErrorCode.CONFLICT,
-            "Job '%s' refused: its query reads snapshots %s of table %s, but the current snapshot is %s. Nothing was published; run REFRESH TABLE and read the table again, or set base-version=%d to accept the changes",
-            options.jobId(),
-            snapshotIds,
-            table.getLocation(),
-            currentId,
-            getBaseVersion());
-      }
-    }
+  /** Chooses the base version. Must run on the thread that called {@code save}. */
+  static JobRequest of(
+      Table table,
+      WriteOptions options,
+      WriteMode mode,
+      StructType schema,
+      Optional<TableHead> head) {
+    // An append also reads the caller's base, which is harder to find after further commits.
+    long callerBase =
+        head.map(found -> BaseVersions.ofApplication().getBaseVersion(table, found)).orElse(0L);
+    long defaultBase =
+        mode == WriteMode.APPEND ? head.map(TableHead::getCurrentVersion).orElse(0L) : callerBase;
     return new JobRequest(
-        table, options, mode, schema, initialHead, signature, queryDigest, snapshotIds, versions);
+        table,
+        options,
+        mode,
+        schema,
+        head,
+        Objects.requireNonNullElse(options.baseVersion(), defaultBase));
   }
 
   /**
-   * Returns the version on which the job commits. The plan's may be later, since it is written
-   * after the shuffle stages.
+   * Throws CONFLICT if one of the table's {@code snapshotIds}, which the query scans, is out of
+   * date, unless the user declared a base version.
    */
-  long getBaseVersion() {
-    return Objects.requireNonNullElse(options.baseVersion(), getReadVersion());
+  void checkScans(List<Long> snapshotIds) {
+    TableHead head = initialHead.orElse(null);
+    if (options.baseVersion() == null
+        && head != null
+        && !snapshotIds.stream()
+            .allMatch(id -> isCurrent(head, BaseVersions.getVersion(head, id)))) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "Job '%s' refused: its query reads snapshots %s of table %s, but the current snapshot is %d. Nothing was published; run REFRESH TABLE and read the table again, or set base-version=%d to accept the changes",
+          options.jobId(),
+          snapshotIds,
+          table.getLocation(),
+          head.metadata().currentSnapshot().snapshotId(),
+          head.getCurrentVersion());
+    }
   }
 
-  /** Returns the base version that the query's reads imply, whatever the options say. */
-  long getReadVersion() {
-    return initialHead.map(head -> IndirectReads.getBaseVersion(head, readVersions)).orElse(0L);
+  /** Throws CONFLICT if any of the table's rows had already changed after the base version. */
+  void checkBaseVersion() {
+    if (initialHead.isPresent() && !isCurrent(initialHead.get(), baseVersion)) {
+      throw describeConflict(/* cause= */ null);
+    }
   }
 
-  long getInitialVersion() {
-    return initialHead.map(TableHead::getCurrentVersion).orElse(0L);
+  private static boolean isCurrent(TableHead head, long version) {
+    return BaseVersions.hasRowsOfVersion(head, head.metadata().currentSnapshot(), version);
+  }
+
+  /** The protocol's advice, "job commit", cannot apply: only this driver knows the generations. */
+  StagewriteException describeConflict(@Nullable StagewriteException cause) {
+    return new StagewriteException(
+        ErrorCode.CONFLICT,
+        String.format(
+            Locale.ROOT,
+            "Commit of job '%s' refused: table %s changed after baseVersion=%s%s%s. Nothing was published. Run the application again, or set base-version=%d if the rows are right for that version",
+            options.jobId(),
+            table.getLocation(),
+            baseVersion == BaseVersions.UNKNOWN_VERSION ? "unknown" : Long.toString(baseVersion),
+            options.baseVersion() == null && mode != WriteMode.APPEND
+                ? " (the version at the application's start, advanced by the commits of this thread or stream)"
+                : "",
+            cause == null ? "" : ", or another driver reopened the job",
+            table.findHead().map(TableHead::getCurrentVersion).orElse(0L)),
+        cause);
   }
 
   TableDefinition assignDefinition(Optional<TableHead> head) {
@@ -93,92 +124,83 @@ record JobRequest(
         head);
   }
 
-  /** Returns the version of the ended job. Throws unless it committed this write's query. */
-  long checkCommittedQuery() {
+  /**
+   * Returns the result of the ended job. Throws if it was aborted, or had another mode, other
+   * partition fields or other columns.
+   */
+  CommitResult readCommit() {
     String jobId = options.jobId();
-    JobState state = new JobStateMachine(table, jobId).readState().state();
-    long version = Committer.getOutcome(jobId, state).version();
-    Map<String, String> storedOptions = getStoredOptions();
-    if (!state.optionsHash().equals(JobOpener.hashOptions(storedOptions))) {
-      storedOptions.remove(QUERY_OPTION);
-      if (!state.optionsHash().equals(JobOpener.hashOptions(storedOptions))
-          && !state.optionsHash().equals(StateReconciler.UNKNOWN)) {
-        throw StagewriteException.ofInvalidInput(
-            "Job '%s' was already committed by another query or with other options, as version %d. Its operators, literals, local rows, functions, sources, mode, partitioning or columns differ, or cannot be compared. This write published nothing. If that version lacks its rows, give it its own job id",
-            jobId, version);
-      }
-      checkSignature();
-    }
     // Compares the state with the table, which may have been restored or replaced.
-    new JobOpener(table).openDerivedJob(jobId, storedOptions, head -> defineJob(head, 1));
-    return version;
+    new StateReconciler(table, jobId).reconcileState();
+    JobState state = new JobStateMachine(table, jobId).resolveState().state();
+    CommitResult result = Committer.getOutcome(jobId, state);
+    boolean hasSameOptions =
+        state.optionsHash().equals(JobOpener.hashOptions(getStoredOptions()))
+            || (result.contentDigest() == null && mayHaveEarlierOptions(state));
+    if (!hasSameOptions) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' was already committed as version %d, with other options: its mode, partitioning or columns differ, or Spark did not write it. This write published nothing; give it its own job id",
+          jobId, result.version());
+    }
+    return result;
   }
 
-  /**
-   * Compares a job that has no query digest. A job of release 0.1.0 has no signature either, and
-   * cleanup deletes the plan of an expired version.
-   */
-  private void checkSignature() {
-    JsonNode stored;
-    try {
-      stored = Job.load(table, options.jobId()).getPlan().producer().get("query");
-    } catch (StagewriteException e) {
-      if (e.getCode() == ErrorCode.OBJECT_CHANGED) {
-        return;
-      }
-      throw e;
-    }
-    List<String> differences =
-        stored == null
-            ? List.of()
-            : signature.listDifferences(Json.MAPPER.convertValue(stored, QuerySignature.class));
-    if (!differences.isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "Job '%s' was already committed by another query: only one of the two uses %s. This write published nothing; give it its own job id",
-          options.jobId(), differences);
-    }
+  /** Compares a job of an earlier release by its plan, until cleanup deletes that. */
+  private boolean mayHaveEarlierOptions(JobState state) {
+    return state.isExpired()
+        || state.optionsHash().equals(StateReconciler.UNKNOWN)
+        || state.optionsHash().equals(JobOpener.hashOptions(addQueryDigest(state)));
+  }
+
+  /** Returns this write's options, with the query digest of the job's plan if that has one. */
+  private Map<String, String> addQueryDigest(JobState state) {
+    Map<String, String> planOptions = Job.load(table, options.jobId(), state).getPlan().options();
+    Map<String, String> storedOptions = getStoredOptions();
+    storedOptions.computeIfAbsent(QUERY_DIGEST_OPTION, planOptions::get);
+    return storedOptions;
   }
 
   /**
    * Opens the job with one batch for each Spark partition, or returns the outcome of an ended job.
    * An unfinished job gets a new plan, which fences its earlier driver.
    */
-  JobOpener.OpenedJob openJob(int partitionCount) {
-    String jobId = options.jobId();
-    Map<String, String> storedOptions = getStoredOptions();
-    Map<String, String> previousOptions = getStoredOptions();
-    // The rerun of an unfinished job may have a corrected query.
-    new JobStateMachine(table, jobId)
-        .findState()
-        .filter(found -> !found.state().hasEnded())
-        .map(found -> Job.load(table, jobId, found.state()).getPlan().options())
-        .ifPresent(
-            found -> previousOptions.compute(QUERY_OPTION, (name, digest) -> found.get(name)));
+  JobOpener.OpenedJob openJob(int partitionCount, boolean readsTable) {
+    Map<String, String> previousOptions =
+        new JobStateMachine(table, options.jobId())
+            .findState()
+            .filter(found -> !found.state().hasEnded())
+            .map(found -> addQueryDigest(found.state()))
+            .orElseGet(this::getStoredOptions);
     return new JobOpener(table)
-        .restartJob(jobId, previousOptions, storedOptions, head -> defineJob(head, partitionCount));
+        .restartJob(
+            options.jobId(),
+            previousOptions,
+            getStoredOptions(),
+            head -> defineJob(head, partitionCount, readsTable));
   }
 
   /** The job's state keeps the hash of these options, also after its version has expired. */
   private Map<String, String> getStoredOptions() {
-    return new HashMap<>(
-        Map.of(
-            "producer",
-            "spark",
-            "mode",
-            mode.getOptionValue(),
-            "partitionBy",
-            String.join(",", options.partitionBy()),
-            "columns",
-            schema.catalogString(),
-            QUERY_OPTION,
-            queryDigest));
+    Map<String, String> storedOptions = new HashMap<>();
+    storedOptions.put("producer", "spark");
+    storedOptions.put("mode", mode.getOptionValue());
+    storedOptions.put("partitionBy", String.join(",", options.partitionBy()));
+    storedOptions.put("columns", schema.catalogString());
+    return storedOptions;
   }
 
-  private JobDefinition defineJob(Optional<TableHead> head, int partitionCount) {
+  private JobDefinition defineJob(
+      Optional<TableHead> head, int partitionCount, boolean readsTable) {
+    // The base version is a version of the table that existed when the query started.
+    if (initialHead.isPresent()
+        && head.filter(found -> found.metadata().uuid().equals(initialHead.get().metadata().uuid()))
+            .isEmpty()) {
+      throw table.describeReplacement();
+    }
     return new JobDefinition(
             mode,
             assignDefinition(head),
-            /* readsTable= */ options.baseVersion() != null || !scannedSnapshotIds.isEmpty(),
+            readsTable,
             /* isDeterministic= */ false,
             0,
             Json.MAPPER.createObjectNode().put("type", "spark"),

@@ -12,14 +12,18 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.spark.task.TaskResult;
 import dev.stagewrite.spark.task.TaskWriterFactory;
-import java.util.Locale;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
@@ -33,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * The driver's side of one write. It is the only committer of its plan, and accepts for each
  * partition the generation of the task result that Spark accepted.
  *
- * <p>Spark keeps every task result until the commit, so a result holds only two integers. The
+ * <p>Spark keeps every task result until the commit, so a result holds only four integers. The
  * records are read from the store and encoded into manifests while the stage runs.
  */
 final class JobWrite implements BatchWrite {
@@ -41,6 +45,9 @@ final class JobWrite implements BatchWrite {
   private static final int COLLECTOR_THREAD_COUNT = 64;
   private final JobRequest request;
   private final CacheGuard caches;
+  private final Instant queryTime;
+  private final boolean readsTable;
+  private final Consumer<CommitResult> onCommit;
   private final String jobId;
   private final String writeId = UUID.randomUUID().toString();
   private final ExecutorService collectorPool =
@@ -52,22 +59,31 @@ final class JobWrite implements BatchWrite {
   private record RunningJob(
       Job job, Committer committer, AtomicLongArray taskIds, ShuffleGraph shuffles) {}
 
-  JobWrite(JobRequest request, CacheGuard caches) {
-    this.caches = caches;
+  /**
+   * Refuses a write whose scans or base are already out of date. Must run on the query's thread.
+   */
+  JobWrite(
+      JobRequest request, CacheGuard caches, Instant queryTime, Consumer<CommitResult> onCommit) {
     this.request = request;
+    this.caches = caches;
+    this.queryTime = queryTime;
+    this.onCommit = onCommit;
     this.jobId = request.options().jobId();
+    List<Long> snapshotIds =
+        RunningQuery.listSnapshotIds(new TableIdentity(request.table(), request.initialHead()));
+    request.checkScans(snapshotIds);
+    this.readsTable = request.options().baseVersion() != null || !snapshotIds.isEmpty();
+    if (readsTable || request.mode() == WriteMode.OVERWRITE) {
+      request.checkBaseVersion();
+    }
   }
 
   @Override
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-    JobOpener.OpenedJob openedJob = request.openJob(info.numPartitions());
+    JobOpener.OpenedJob openedJob = request.openJob(info.numPartitions(), readsTable);
     Job job = openedJob.job();
     if (job == null) {
-      throw StagewriteException.of(
-          ErrorCode.CONFLICT,
-          "Job '%s' was committed as version %d by another driver while this query ran. This write published nothing",
-          jobId,
-          Committer.getOutcome(jobId, openedJob.state()).version());
+      throw new JobEndedException(jobId);
     }
     AtomicLongArray taskIds = new AtomicLongArray(info.numPartitions());
     runningJob =
@@ -138,51 +154,26 @@ final class JobWrite implements BatchWrite {
             .min()
             .orElseThrow());
     awaitCollection();
+    ContentDigest digest = ContentDigest.ofTasks(messages, queryTime);
+    running.committer().setContentDigest(digest.formatDigest());
+    // A commit that fails with an unknown outcome may still publish the rows.
+    caches.pinCaches();
+    CommitResult result;
     try {
-      CommitResult result = running.committer().commitJob(request.getBaseVersion());
-      // Another driver may have committed the job meanwhile.
-      request.checkCommittedQuery();
-      request.initialHead().ifPresent(head -> OwnCommits.recordCommit(head, result.version()));
-      // A dynamic overwrite on an earlier base has not seen the changes of other partitions.
-      if (request.mode() == WriteMode.OVERWRITE
-          || request.getReadVersion() + 1 == result.version()) {
-        request
-            .initialHead()
-            .ifPresent(
-                head ->
-                    IndirectReads.recordSuccessor(head, request.readVersions(), result.version()));
-      }
-      LOGGER.info(
-          "job={} version={} rowCount={} fileCount={} is committed",
-          jobId,
-          result.version(),
-          result.rowCount(),
-          result.fileCount());
+      result = running.committer().commitJob(request.baseVersion());
     } catch (StagewriteException e) {
-      // The protocol's advice, "job commit", cannot apply: only this driver knows the generations.
-      if (e.getCode() == ErrorCode.CONFLICT) {
-        throw new StagewriteException(
-            ErrorCode.CONFLICT,
-            String.format(
-                Locale.ROOT,
-                "Commit of job '%s' refused: table %s changed after baseVersion=%d, or another driver reopened the job. Nothing was published; %s",
-                jobId,
-                request.table().getLocation(),
-                request.getBaseVersion(),
-                formatRemedy()),
-            e);
-      }
-      throw e;
+      throw e.getCode() == ErrorCode.CONFLICT ? request.describeConflict(e) : e;
     }
-  }
-
-  private String formatRemedy() {
-    return request.options().baseVersion() != null
-            || request.getBaseVersion() == request.getInitialVersion()
-        ? "run the write again"
-        : "its rows may derive from an earlier version, which this application read through collect(), an RDD, a checkpoint, file paths or time travel. Run REFRESH TABLE and read the table again, or set base-version="
-            + request.getInitialVersion()
-            + " to replace the later changes";
+    if (!ContentDigest.ofCommit(result).equals(Optional.of(digest))) {
+      throw new JobEndedException(jobId);
+    }
+    LOGGER.info(
+        "job={} version={} rowCount={} fileCount={} is committed",
+        jobId,
+        result.version(),
+        result.rowCount(),
+        result.fileCount());
+    onCommit.accept(result);
   }
 
   private void awaitCollection() {

@@ -5,9 +5,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -51,18 +49,13 @@ final class PlanNodes {
             });
   }
 
-  /** Returns the RDDs that the plan scans, and the parents of each that {@code isFollowed}. */
-  static Set<RDD<?>> listInputRdds(LogicalPlan plan, Predicate<RDD<?>> isFollowed) {
-    return listLineage(listScannedRdds(plan).toList(), isFollowed);
-  }
-
-  /** Returns {@code roots}, and the parents of each RDD that {@code isFollowed}. */
-  static Set<RDD<?>> listLineage(List<RDD<?>> roots, Predicate<RDD<?>> isFollowed) {
-    Deque<RDD<?>> pending = new ArrayDeque<>(roots);
+  /** Returns the RDDs that the plan scans, and their ancestors. */
+  static Set<RDD<?>> listInputRdds(LogicalPlan plan) {
+    Deque<RDD<?>> pending = new ArrayDeque<>(listScannedRdds(plan).toList());
     Set<RDD<?>> visited = new LinkedHashSet<>();
     while (!pending.isEmpty()) {
       RDD<?> rdd = pending.pop();
-      if (visited.add(rdd) && isFollowed.test(rdd)) {
+      if (visited.add(rdd)) {
         asJava(rdd.dependencies()).forEach(dependency -> pending.push(dependency.rdd()));
       }
     }

@@ -2,10 +2,16 @@ package dev.stagewrite.spark;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.table.Table;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.SparkException;
 import org.apache.spark.sql.Dataset;
@@ -14,16 +20,18 @@ import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.CollectMetrics;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Option;
 
 /**
  * Executes the query of one {@code save} call, and repeats it if its tasks may have read two
- * computations of their input.
+ * computations of their input. Under a committed job id, it compares the rows and writes nothing.
  */
 final class QueryWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryWriter.class);
@@ -38,36 +46,26 @@ final class QueryWriter {
   private final Dataset<Row> rows;
   private final LogicalPlan query;
 
+  /** A copy, so that its settings affect no other query of the user's session. */
+  private final SparkSession session;
+
   QueryWriter(JobRequest request, Dataset<Row> rows) {
     this.request = request;
     this.jobId = request.options().jobId();
     this.rows = rows;
     this.query = rows.queryExecution().analyzed();
-  }
-
-  /** Handles a job that has ended. Throws unless it committed the same query. */
-  void skipWrite() {
-    long version = request.checkCommittedQuery();
-    MicroBatchWrites.recordWrite((SparkSession) rows.sparkSession(), request, query);
-    LOGGER.warn("job={} was already committed as version {}; nothing is written", jobId, version);
-    // A stateful stream commits its state only if the micro-batch is consumed.
-    if (PlanNodes.listInputRdds(query, rdd -> true).stream()
-        .anyMatch(rdd -> rdd.getClass().getName().startsWith(STREAMING_PACKAGE))) {
-      rows.write().format("noop").mode("append").save();
-    }
+    this.session = ((SparkSession) rows.sparkSession()).cloneSession();
+    ShuffleGuard.enableChecksums(session.sessionState().conf());
   }
 
   void writeRows() {
-    // A copy, so that the settings affect no other query of the user's session.
-    SparkSession session = ((SparkSession) rows.sparkSession()).cloneSession();
-    ShuffleGuard.enableChecksums(session.sessionState().conf());
     SchedulerHistory.loadHistory(session.sparkContext()); // Starts the recording.
+    Instant queryTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
     boolean isCommitted = false;
     try {
       for (int executionCount = 1; !isCommitted; executionCount++) {
-        isCommitted = tryExecution(session, executionCount);
+        isCommitted = tryExecution(queryTime, executionCount);
       }
-      MicroBatchWrites.recordWrite(session, request, query);
     } finally {
       if (!isCommitted && request.options().isJobIdGenerated()) {
         abortJob();
@@ -75,22 +73,83 @@ final class QueryWriter {
     }
   }
 
-  /** Returns false if the query must be executed again. */
-  private boolean tryExecution(SparkSession session, int executionCount) {
-    BroadcastCaches broadcastCaches = new BroadcastCaches(session, query);
+  /** Throws unless the job committed the query's rows, or the user has waived that comparison. */
+  void checkEndedJob() {
+    CommitResult result = request.readCommit();
+    if (!request.options().skipsCommittedJob()) {
+      compareRows(result);
+      advanceBase(result);
+    } else if (PlanNodes.listInputRdds(query).stream()
+        .anyMatch(rdd -> rdd.getClass().getName().startsWith(STREAMING_PACKAGE))) {
+      // A stateful stream commits its state only if the micro-batch is consumed.
+      rows.write().format("noop").mode("append").save();
+    }
+    LOGGER.warn(
+        "job={} was already committed as version {}; nothing is written", jobId, result.version());
+  }
+
+  private void compareRows(CommitResult result) {
+    ContentDigest expected =
+        ContentDigest.ofCommit(result)
+            .orElseThrow(
+                () ->
+                    describeReusedId(
+                        result, ErrorCode.INVALID_INPUT, "without a digest of its rows", null));
+    AtomicReference<ContentDigest> actual = new AtomicReference<>();
+    CacheGuard caches;
     try {
-      return session.withActive(
-          () -> {
-            executeQuery(session, broadcastCaches);
-            return true;
-          });
+      caches =
+          executeQuery(
+              expected.queryTime(), unused -> new DigestWrite(expected.queryTime(), actual::set));
     } catch (Exception e) { // Scala throws the checked SparkException undeclared.
+      throw describeReusedId(
+          result,
+          ErrorCode.FAILURE,
+          "and the query failed while its rows were compared (" + e.getMessage() + ")",
+          e);
+    }
+    ContentDigest digest = Objects.requireNonNull(actual.get());
+    if (!digest.equals(expected)) {
+      throw describeReusedId(
+          result,
+          ErrorCode.INVALID_INPUT,
+          "with other rows (rowCount="
+              + expected.rowCount()
+              + " then, rowCount="
+              + digest.rowCount()
+              + " now)",
+          null);
+    }
+    caches.pinCaches();
+  }
+
+  private StagewriteException describeReusedId(
+      CommitResult result, ErrorCode code, String reason, @Nullable Throwable cause) {
+    return new StagewriteException(
+        code,
+        String.format(
+            Locale.ROOT,
+            "Job '%s' was already committed as version %d, %s. This write published nothing. Give new rows their own job id. If this is a retry whose rows may differ, set if-committed=skip",
+            jobId,
+            result.version(),
+            reason),
+        cause);
+  }
+
+  /** Returns false if the query must be executed again. */
+  private boolean tryExecution(Instant queryTime, int executionCount) {
+    try {
+      executeQuery(
+          queryTime, caches -> new JobWrite(request, caches, queryTime, this::advanceBase));
+      return true;
+    } catch (Exception e) { // Scala throws the checked SparkException undeclared.
+      if (listCauses(e).anyMatch(JobEndedException.class::isInstance)) {
+        checkEndedJob();
+        return true;
+      }
       Optional<Throwable> inconsistency = findInconsistency(e);
       if (inconsistency.isEmpty()) {
         throw e;
-      }
-      if (!broadcastCaches.isEmpty()) {
-        throw BroadcastCaches.createRefusal(e);
       }
       String reason = inconsistency.get().getMessage();
       if (executionCount == MAXIMUM_EXECUTION_COUNT || hasObservation()) {
@@ -98,39 +157,62 @@ final class QueryWriter {
             ErrorCode.FAILURE,
             String.format(
                 Locale.ROOT,
-                "Job '%s' published nothing after executionCount=%d. Build the DataFrame again and repeat the write; persist caches with a storage level that uses the disk. %s",
+                "Job '%s' published nothing after executionCount=%d. Call unpersist() on its caches, build the DataFrame again and repeat the write; persist caches with a storage level that uses the disk. %s",
                 jobId,
                 executionCount,
                 reason),
             e);
       }
       LOGGER.warn("job={} executionCount={} is repeated: {}", jobId, executionCount, reason);
-      // An RDD would keep reading the former buffers of a cleared cache.
-      if (CacheGuard.findCachesReadByRdds(session, query).isEmpty()) {
-        CacheGuard.clearCaches(session, query, cache -> true);
-      }
+      CacheGuard.clearUnpinnedCaches(session, query);
       return false;
     }
   }
 
-  private void executeQuery(SparkSession session, BroadcastCaches broadcastCaches) {
-    CacheGuard caches = new CacheGuard(session, query);
-    broadcastCaches.checkRowCounts(caches);
-    DataSourceV2Relation target =
-        DataSourceV2Relation.create(
-            new ExecutionTable(request, caches, session, query), Option.empty(), Option.empty());
-    planQuery(
-            session,
-            AppendData.byName(target, query, scala.collection.immutable.Map$.MODULE$.empty()))
-        .assertCommandExecuted();
+  /** Runs the query into a sink, and returns the guard of the caches that it read. */
+  private CacheGuard executeQuery(Instant queryTime, Function<CacheGuard, BatchWrite> sinkFactory) {
+    return session.withActive(
+        () -> {
+          RddGraph.checkReaderCounts(session, query);
+          CacheGuard caches = new CacheGuard(session, query);
+          DataSourceV2Relation target =
+              DataSourceV2Relation.create(
+                  new ExecutionTable(request, () -> sinkFactory.apply(caches)),
+                  Option.empty(),
+                  Option.empty());
+          LogicalPlan pinnedQuery = QueryClock.pinClock(session, query, queryTime);
+          planQuery(
+                  session,
+                  AppendData.byName(
+                      target, pinnedQuery, scala.collection.immutable.Map$.MODULE$.empty()))
+              .assertCommandExecuted();
+          return caches;
+        });
+  }
+
+  private void advanceBase(CommitResult result) {
+    Table table = request.table();
+    try {
+      BaseVersions.ofApplication().recordCommit(table, table.loadHead(), result);
+    } catch (StagewriteException e) {
+      // Thrown, it would report a published write as failed.
+      LOGGER.warn(
+          "job={} is committed, but a later overwrite needs base-version: {}",
+          jobId,
+          e.getMessage());
+    }
   }
 
   static QueryExecution planQuery(SparkSession session, LogicalPlan plan) {
     return session.sessionState().executePlan(plan, CommandExecutionMode.ALL());
   }
 
+  private static Stream<Throwable> listCauses(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
+  }
+
   private static Optional<Throwable> findInconsistency(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+    return listCauses(failure)
         .filter(
             cause ->
                 cause instanceof InconsistentInputException

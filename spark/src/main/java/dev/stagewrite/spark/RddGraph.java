@@ -2,98 +2,139 @@ package dev.stagewrite.spark;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.stagewrite.core.StagewriteException;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.CartesianRDD;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
-import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.optimizer.BuildLeft$;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.ExternalRDDScanExec;
+import org.apache.spark.sql.execution.RDDScanExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.SubqueryAdaptiveBroadcastExec;
+import org.apache.spark.sql.execution.UnionLoopExec;
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec;
+import org.apache.spark.sql.execution.columnar.CachedRDDBuilder;
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
+import org.apache.spark.sql.execution.exchange.Exchange;
+import org.apache.spark.sql.execution.joins.BroadcastNestedLoopJoinExec;
+import org.apache.spark.sql.execution.joins.CartesianProductExec;
 
-/** The lineage of the RDDs that a query scans. */
+/**
+ * Refuses a query that reads a partition of a persisted RDD more than once. Spark recomputes a lost
+ * partition silently, and knows neither whether an RDD is deterministic nor how often it was
+ * computed. A single reader cannot see two computations.
+ */
 final class RddGraph {
+  /** Stands for any reader count above 1. */
+  private static final int SEVERAL_READERS = 2;
+
   /** Children come first, since an RDD has a higher id than its parents. */
-  private final List<RDD<?>> rdds;
+  private final NavigableMap<RDD<?>, Integer> readerCountByRdd =
+      new TreeMap<>(Comparator.<RDD<?>>comparingInt(RDD::id).reversed());
 
-  private final Map<RDD<?>, Integer> readerCountByRdd = new HashMap<>();
-  private final Map<RDD<?>, List<Edge>> edgesByParent = new HashMap<>();
+  private final Set<CachedRDDBuilder> visitedCaches =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private record Edge(RDD<?> child, Dependency<?> dependency) {}
-
-  /** The RDDs and shuffles that were computed from one RDD. */
-  record Descendants(Set<RDD<?>> rdds, Set<Integer> shuffleIds) {}
+  private RddGraph() {}
 
   /**
-   * {@code cacheRdds} are the RDDs of the lineage that {@code plan} also reads as cached
-   * DataFrames.
+   * Checks the analyzed plan {@code query}, and fills its lazy checkpoints with several readers.
    */
-  RddGraph(LogicalPlan plan, Set<RDD<?>> cacheRdds) {
-    rdds =
-        PlanNodes.listInputRdds(plan, rdd -> true).stream()
-            .sorted(Comparator.<RDD<?>>comparingInt(RDD::id).reversed())
-            .toList();
-    // Spark copies the scans of a common table expression, and a nested loop repeats its input.
-    boolean canRepeatScans =
-        PlanNodes.listOperators(plan)
-            .anyMatch(operator -> operator instanceof CTERelationRef || operator instanceof Join);
-    PlanNodes.listScannedRdds(plan).forEach(rdd -> addReaders(rdd, canRepeatScans ? 2 : 1));
-    cacheRdds.forEach(rdd -> addReaders(rdd, 1));
-    for (RDD<?> rdd : rdds) {
-      int readerCount =
-          rdd instanceof CartesianRDD<?, ?>
-              ? 2
-              : isPersisted(rdd) ? 1 : readerCountByRdd.getOrDefault(rdd, 1);
-      for (Dependency<?> dependency : asJava(rdd.dependencies())) {
-        addReaders(dependency.rdd(), dependency instanceof ShuffleDependency ? 1 : readerCount);
-        edgesByParent
-            .computeIfAbsent(dependency.rdd(), parent -> new ArrayList<>())
-            .add(new Edge(rdd, dependency));
-      }
+  static void checkReaderCounts(SparkSession session, LogicalPlan query) {
+    if (PlanNodes.listInputRdds(query).stream().noneMatch(RddGraph::isRecomputedAfterLoss)) {
+      return;
     }
+    RddGraph graph = new RddGraph();
+    graph.addScans(QueryWriter.planQuery(session, query).executedPlan(), 1);
+    // CacheGuard counts the computations of a cached DataFrame.
+    graph.checkLineage(CachedDataFrames.mapBuffersToCaches(session).keySet());
+  }
+
+  /** A checkpoint has no lineage, so the loss of its partition fails the query. */
+  private static boolean isRecomputedAfterLoss(RDD<?> rdd) {
+    return rdd.getStorageLevel().isValid() && !rdd.isCheckpointed();
+  }
+
+  private void addScans(SparkPlan plan, int readerCount) {
+    if (plan instanceof SubqueryAdaptiveBroadcastExec pruning && pruning.onlyInBroadcast()) {
+      return; // Dynamic partition pruning that reuses the join's broadcast, or does not run.
+    }
+    if (plan instanceof RDDScanExec scan) {
+      addReaders(scan.rdd(), readerCount);
+    } else if (plan instanceof ExternalRDDScanExec<?> scan) {
+      addReaders(scan.rdd(), readerCount);
+    } else if (plan instanceof AdaptiveSparkPlanExec adaptive) {
+      addScans(adaptive.initialPlan(), readerCount);
+    } else if (plan instanceof InMemoryTableScanExec scan
+        && visitedCaches.add(scan.relation().cacheBuilder())) {
+      addScans(scan.relation().cachedPlan(), 1);
+    } else if (plan instanceof UnionLoopExec loop) {
+      PlanNodes.listScannedRdds(loop.anchor()).forEach(rdd -> addReaders(rdd, 1));
+      PlanNodes.listScannedRdds(loop.recursion()).forEach(rdd -> addReaders(rdd, SEVERAL_READERS));
+    }
+    int childReaderCount =
+        plan instanceof Exchange ? 1 : repeatsInput(plan) ? SEVERAL_READERS : readerCount;
+    asJava(plan.children()).forEach(child -> addScans(child, childReaderCount));
+    asJava(plan.subqueries()).forEach(subquery -> addScans(subquery, 1));
+  }
+
+  /** A nested loop that preserves its broadcast side finds the unmatched rows in a second pass. */
+  private static boolean repeatsInput(SparkPlan plan) {
+    if (!(plan instanceof BroadcastNestedLoopJoinExec join)) {
+      return plan instanceof CartesianProductExec;
+    }
+    boolean broadcastsLeft = join.buildSide() instanceof BuildLeft$;
+    return switch (join.joinType().toString()) {
+      case "Inner", "Cross" -> false;
+      case "FullOuter" -> true;
+      case "RightOuter" -> !broadcastsLeft;
+      default -> broadcastsLeft;
+    };
   }
 
   private void addReaders(RDD<?> rdd, int count) {
-    readerCountByRdd.merge(rdd, count, (left, right) -> Math.min(2, left + right));
+    readerCountByRdd.merge(rdd, count, (left, right) -> SEVERAL_READERS);
   }
 
-  static boolean isPersisted(RDD<?> rdd) {
-    return rdd.getStorageLevel().isValid();
-  }
-
-  /**
-   * Returns the persisted RDDs whose partitions are read more than once, parents first. The readers
-   * of any other RDD cannot see two computations of one partition.
-   */
-  List<RDD<?>> listSharedRdds() {
-    return rdds.stream()
-        .filter(rdd -> isPersisted(rdd) && readerCountByRdd.getOrDefault(rdd, 0) > 1)
-        .sorted(Comparator.comparingInt(RDD::id))
-        .toList();
-  }
-
-  /** The result's {@code rdds} include {@code ancestor}. */
-  Descendants findDescendants(RDD<?> ancestor) {
-    Descendants found = new Descendants(new HashSet<>(Set.of(ancestor)), new HashSet<>());
-    Deque<RDD<?>> pending = new ArrayDeque<>(found.rdds());
-    while (!pending.isEmpty()) {
-      for (Edge edge : edgesByParent.getOrDefault(pending.pop(), List.of())) {
-        if (edge.dependency() instanceof ShuffleDependency<?, ?, ?> shuffle) {
-          found.shuffleIds().add(shuffle.shuffleId());
+  private void checkLineage(Set<RDD<?>> cacheBuffers) {
+    NavigableMap<Integer, RDD<?>> lazyCheckpoints = new TreeMap<>();
+    while (!readerCountByRdd.isEmpty()) {
+      Map.Entry<RDD<?>, Integer> entry = readerCountByRdd.pollFirstEntry();
+      RDD<?> rdd = entry.getKey();
+      if (entry.getValue() > 1 && isRecomputedAfterLoss(rdd) && !cacheBuffers.contains(rdd)) {
+        if (rdd.checkpointData().isEmpty()) {
+          throw createRefusal(rdd);
         }
-        if (found.rdds().add(edge.child())) {
-          pending.push(edge.child());
-        }
+        lazyCheckpoints.put(rdd.id(), rdd);
+      }
+      int computationCount = rdd.getStorageLevel().isValid() ? 1 : entry.getValue();
+      int readerCount = rdd instanceof CartesianRDD<?, ?> ? SEVERAL_READERS : computationCount;
+      for (Dependency<?> dependency : asJava(rdd.dependencies())) {
+        addReaders(dependency.rdd(), dependency instanceof ShuffleDependency ? 1 : readerCount);
       }
     }
-    return found;
+    for (RDD<?> rdd : lazyCheckpoints.values()) {
+      rdd.count();
+      // Spark ignores a checkpoint that was requested after the RDD's first job.
+      if (!rdd.isCheckpointed()) {
+        throw createRefusal(rdd);
+      }
+    }
+  }
+
+  private static StagewriteException createRefusal(RDD<?> rdd) {
+    return StagewriteException.ofInvalidInput(
+        "The query reads the persisted RDD %d (%s) more than once, and Spark may compute a lost partition again with other rows. Nothing was published. Convert the RDD to a DataFrame once, call localCheckpoint() on that, and build the query from the result",
+        rdd.id(), rdd.getCreationSite());
   }
 }

@@ -1,9 +1,13 @@
 package dev.stagewrite.spark;
 
+import static dev.stagewrite.spark.PrivateMembers.callGetter;
+import static dev.stagewrite.spark.PrivateMembers.readField;
+
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.TableIdentity;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -14,41 +18,52 @@ import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.datasources.v2.V2TableWriteExec;
-import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Finds the running query's plan, and its scans of one table through Iceberg's Spark runtime. */
 final class RunningQuery {
-  private static final String SNAPSHOT_PROPERTY = "current-snapshot-id";
+  private static final long UNKNOWN_SNAPSHOT_ID = -1;
 
   private RunningQuery() {}
 
   /**
-   * Returns the snapshot id that was current when each scan loaded {@code table}. Must run on the
-   * query's thread. A scan behind an RDD or a checkpoint is not part of the plan.
+   * Returns the last snapshot that each scan of {@code table} reads. Must run on the query's
+   * thread. A scan behind an RDD or a checkpoint is not part of the plan.
    */
-  static List<String> listSnapshotIds(TableIdentity table) {
-    return listRelations(table)
-        .map(relation -> relation.table().properties().get(SNAPSHOT_PROPERTY))
+  static List<Long> listSnapshotIds(TableIdentity table) {
+    return findRelations(getExecution().optimizedPlan())
+        .flatMap(relation -> findSnapshotId(table, relation).stream())
+        .distinct()
         .toList();
   }
 
-  /** Returns the Iceberg relations of {@code table}. Must run on the query's thread. */
-  static Stream<DataSourceV2Relation> listRelations(TableIdentity table) {
-    return listRelations()
-        .filter(relation -> isTableRoot(table, relation.table().properties().get("location")))
-        .filter(relation -> relation.table().properties().containsKey(SNAPSHOT_PROPERTY));
-  }
-
-  /** Returns the relations of all tables. Must run on the query's thread. */
-  static Stream<DataSourceV2Relation> listRelations() {
-    return findRelations(getExecution().optimizedPlan());
-  }
-
-  static boolean isTableRoot(TableIdentity identity, @Nullable String text) {
-    if (text == null) {
-      return false;
+  private static Optional<Long> findSnapshotId(TableIdentity table, DataSourceV2Relation relation) {
+    Object source = relation.table();
+    String className = source.getClass().getName();
+    boolean isChangelog = className.endsWith(".spark.source.SparkChangelogTable");
+    if (!isChangelog && !className.endsWith(".spark.source.SparkTable")) {
+      return Optional.empty();
     }
+    Object loaded =
+        (isChangelog ? readField(source, "table") : callGetter(source, "table")).orElseThrow();
+    if (!isTableRoot(table, (String) callGetter(loaded, "location").orElseThrow())) {
+      return Optional.empty();
+    }
+    if (relation.options().containsKey("end-snapshot-id")) {
+      return Optional.of(relation.options().getLong("end-snapshot-id", 0));
+    }
+    if (relation.options().containsKey("end-timestamp")) {
+      return Optional.of(UNKNOWN_SNAPSHOT_ID);
+    }
+    return (isChangelog ? Optional.empty() : callGetter(source, "snapshotId"))
+        .or(
+            () ->
+                callGetter(loaded, "currentSnapshot")
+                    .flatMap(snapshot -> callGetter(snapshot, "snapshotId")))
+        .map(Long.class::cast);
+  }
+
+  private static boolean isTableRoot(TableIdentity identity, String text) {
     Location location;
     try {
       location = Location.parse(text);

@@ -1,12 +1,9 @@
 package dev.stagewrite.spark;
 
-import static scala.jdk.javaapi.CollectionConverters.asJava;
-
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -14,24 +11,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
-import org.apache.spark.scheduler.LiveListenerBus$;
 import org.apache.spark.scheduler.SparkListener;
-import org.apache.spark.scheduler.SparkListenerBlockUpdated;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
-import org.apache.spark.scheduler.SparkListenerUnpersistRDD;
-import org.apache.spark.status.api.v1.JobData;
-import org.apache.spark.status.api.v1.StageData;
-import org.apache.spark.storage.RDDBlockId;
 
 /** Records what Spark does not keep, from the first write of an application on. Thread-safe. */
 final class SchedulerHistory extends SparkListener {
   private static final String HISTORY_QUEUE = "stagewrite";
-  private static final String STATUS_QUEUE = LiveListenerBus$.MODULE$.APP_STATUS_QUEUE();
   private static final Map<SparkContext, SchedulerHistory> HISTORY_BY_CONTEXT = new WeakHashMap<>();
 
-  private final Map<Integer, Integer> removalCountByRddId = new ConcurrentHashMap<>();
   private final Map<Long, Long> replacementOrderByTaskId = new ConcurrentHashMap<>();
 
   // Only the listener's thread uses the remaining fields.
@@ -47,11 +36,6 @@ final class SchedulerHistory extends SparkListener {
   /** Not a record, since listeners of other libraries may convert it to JSON. */
   private static final class Barrier implements SparkListenerEvent {
     private final CountDownLatch arrival = new CountDownLatch(1);
-    private final String queueName;
-
-    Barrier(String queueName) {
-      this.queueName = queueName;
-    }
 
     @Override
     public boolean logEvent() {
@@ -59,47 +43,10 @@ final class SchedulerHistory extends SparkListener {
     }
   }
 
-  private static final class BarrierListener extends SparkListener {
-    private final String queueName;
-
-    BarrierListener(String queueName) {
-      this.queueName = queueName;
-    }
-
-    @Override
-    public void onOtherEvent(SparkListenerEvent event) {
-      if (event instanceof Barrier barrier && barrier.queueName.equals(queueName)) {
-        barrier.arrival.countDown();
-      }
-    }
-  }
-
   private SchedulerHistory() {}
 
   /** Returns the history, with every event that Spark posted before this call. */
   static SchedulerHistory loadHistory(SparkContext context) {
-    return awaitQueue(context, HISTORY_QUEUE);
-  }
-
-  /**
-   * Waits until Spark's stores of stages and executions have every event posted before this call.
-   */
-  static void awaitStatusStore(SparkContext context) {
-    awaitQueue(context, STATUS_QUEUE);
-  }
-
-  /** Returns the stages that Spark retains, also from before the first write. */
-  static List<StageData> listStages(SparkContext context) {
-    return asJava(
-        context.statusStore().stageList(List.of(), false, false, new double[0], List.of()));
-  }
-
-  /** Returns the jobs that Spark retains, also from before the first write. */
-  static List<JobData> listJobs(SparkContext context) {
-    return asJava(context.statusStore().jobsList(List.of()));
-  }
-
-  private static SchedulerHistory awaitQueue(SparkContext context, String queueName) {
     SchedulerHistory history;
     synchronized (HISTORY_BY_CONTEXT) {
       history = HISTORY_BY_CONTEXT.get(context);
@@ -107,13 +54,10 @@ final class SchedulerHistory extends SparkListener {
         history = new SchedulerHistory();
         // In a shared queue, a slow listener would make Spark drop events.
         context.listenerBus().addToQueue(history, HISTORY_QUEUE);
-        for (String name : List.of(HISTORY_QUEUE, STATUS_QUEUE)) {
-          context.listenerBus().addToQueue(new BarrierListener(name), name);
-        }
         HISTORY_BY_CONTEXT.put(context, history);
       }
     }
-    Barrier barrier = new Barrier(queueName);
+    Barrier barrier = new Barrier();
     try {
       do {
         context.assertNotStopped();
@@ -125,11 +69,6 @@ final class SchedulerHistory extends SparkListener {
           ErrorCode.FAILURE, "Interrupted while waiting for Spark's listener bus", e);
     }
     return history;
-  }
-
-  /** Returns how often an executor has dropped a partition of a persisted RDD. */
-  int getRemovalCount(int rddId) {
-    return removalCountByRddId.getOrDefault(rddId, 0);
   }
 
   /**
@@ -172,15 +111,9 @@ final class SchedulerHistory extends SparkListener {
   }
 
   @Override
-  public void onBlockUpdated(SparkListenerBlockUpdated event) {
-    if (event.blockUpdatedInfo().blockId() instanceof RDDBlockId block
-        && !event.blockUpdatedInfo().storageLevel().isValid()) {
-      removalCountByRddId.merge(block.rddId(), 1, Integer::sum);
+  public void onOtherEvent(SparkListenerEvent event) {
+    if (event instanceof Barrier barrier) {
+      barrier.arrival.countDown();
     }
-  }
-
-  @Override
-  public void onUnpersistRDD(SparkListenerUnpersistRDD event) {
-    removalCountByRddId.merge(event.rddId(), 1, Integer::sum);
   }
 }

@@ -10,7 +10,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -55,9 +54,11 @@ final class TargetTable implements SupportsWrite {
     this.options = options;
     this.table = Table.at(options.store().getEnvironment(), options.location());
     JobStateMachine stateMachine = new JobStateMachine(table, options.jobId());
-    this.hasJobEnded =
+    boolean hasFinalState =
         stateMachine.findState().isPresent() && stateMachine.resolveState().state().hasEnded();
     this.head = table.findHead();
+    this.hasJobEnded =
+        hasFinalState || head.filter(found -> found.hasPublished(options.jobId())).isPresent();
   }
 
   @Override
@@ -145,19 +146,9 @@ final class TargetTable implements SupportsWrite {
       throw StagewriteException.ofInvalidInput(
           "Mode 'append' requires the option 'job-id', so that a retry cannot double the rows. Give each logical append its own id, such as nightly-2027-01-07, and a retry the same id");
     }
-    JobRequest request =
-        new JobRequest(
-            table,
-            options,
-            mode,
-            rows.schema(),
-            head,
-            QuerySignature.of(rows.queryExecution().analyzed()),
-            QueryDigest.computeDigest(rows.queryExecution().analyzed()),
-            List.of(),
-            Set.of());
+    JobRequest request = JobRequest.of(table, options, mode, rows.schema(), head);
     if (hasJobEnded) {
-      new QueryWriter(request, rows).skipWrite();
+      new QueryWriter(request, rows).checkEndedJob();
       return;
     }
     // Refuses invalid columns and partition fields before the query's shuffle stages run.

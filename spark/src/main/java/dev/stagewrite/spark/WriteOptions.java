@@ -2,14 +2,15 @@ package dev.stagewrite.spark;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.spark.task.StoreSettings;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param isJobIdGenerated whether the user supplied no job id, so that no rerun can name the job
  * @param baseVersion the version that the query read, if the user declared one
  * @param isDynamicOverwrite null if the session's setting applies
+ * @param skipsCommittedJob whether a committed job id succeeds without a comparison of the rows
  */
 record WriteOptions(
     Location location,
@@ -32,13 +34,16 @@ record WriteOptions(
     List<String> partitionBy,
     @Nullable Long baseVersion,
     @Nullable Boolean isDynamicOverwrite,
+    boolean skipsCommittedJob,
     long targetFileSizeBytes,
     Map<String, String> tableProperties,
     StoreSettings store) {
   private static final String PATH = "path";
   private static final String JOB_ID = "job-id";
   private static final String PARTITION_BY = "partition-by";
+  private static final String UNPARTITIONED = "unpartitioned";
   private static final String BASE_VERSION = "base-version";
+  private static final String IF_COMMITTED = "if-committed";
   private static final String OVERWRITE_MODE = "partitionOverwriteMode";
   private static final String TARGET_FILE_SIZE = "target-file-size-bytes";
   private static final String PROPERTY_PREFIX = "property.";
@@ -48,7 +53,15 @@ record WriteOptions(
   static WriteOptions parse(Map<String, String> properties, Transform[] partitioning) {
     Set<String> knownNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     Collections.addAll(
-        knownNames, PATH, JOB_ID, PARTITION_BY, BASE_VERSION, OVERWRITE_MODE, TARGET_FILE_SIZE);
+        knownNames,
+        PATH,
+        JOB_ID,
+        PARTITION_BY,
+        UNPARTITIONED,
+        BASE_VERSION,
+        IF_COMMITTED,
+        OVERWRITE_MODE,
+        TARGET_FILE_SIZE);
     knownNames.addAll(StoreSettings.VARIABLE_BY_OPTION.keySet());
     Map<String, String> tableProperties = new TreeMap<>();
     for (String name : properties.keySet()) {
@@ -71,9 +84,12 @@ record WriteOptions(
         Location.parse(path),
         jobId == null ? JobOpener.generateJobId() : jobId,
         jobId == null,
-        parsePartitionFields(options.get(PARTITION_BY), partitioning),
+        SchemaAssigner.choosePartitionFields(
+            parsePartitionFields(options.get(PARTITION_BY), partitioning),
+            parseChoice(options, UNPARTITIONED, "false", "true").orElse(false)),
         parseNumber(options, BASE_VERSION, 0),
-        parseOverwriteMode(options.get(OVERWRITE_MODE)),
+        parseChoice(options, OVERWRITE_MODE, "static", "dynamic").orElse(null),
+        parseChoice(options, IF_COMMITTED, "compare", "skip").orElse(false),
         Objects.requireNonNullElse(
             parseNumber(options, TARGET_FILE_SIZE, 1), DEFAULT_TARGET_FILE_SIZE_BYTES),
         tableProperties,
@@ -103,17 +119,14 @@ record WriteOptions(
         + '"';
   }
 
-  private static @Nullable Boolean parseOverwriteMode(@Nullable String text) {
-    if (text == null) {
-      return null;
+  private static Optional<Boolean> parseChoice(
+      Map<String, String> options, String name, String falseValue, String trueValue) {
+    String text = options.get(name);
+    if (text != null && !text.equalsIgnoreCase(falseValue) && !text.equalsIgnoreCase(trueValue)) {
+      throw StagewriteException.ofInvalidInput(
+          "Option %s='%s' is invalid: expected %s or %s", name, text, falseValue, trueValue);
     }
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "dynamic" -> true;
-      case "static" -> false;
-      default ->
-          throw StagewriteException.ofInvalidInput(
-              "Option %s='%s' is invalid: expected static or dynamic", OVERWRITE_MODE, text);
-    };
+    return Optional.ofNullable(text).map(trueValue::equalsIgnoreCase);
   }
 
   private static @Nullable Long parseNumber(

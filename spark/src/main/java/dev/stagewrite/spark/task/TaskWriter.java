@@ -45,6 +45,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
   private final long targetFileSizeBytes;
   private final PartitionKey key;
   private final RowStruct rowStruct;
+  private final RowHasher hasher;
   private final List<PartitionSource> sources = new ArrayList<>();
   private final Map<PartitionKey, Partition> partitionByKey = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
@@ -76,6 +77,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     this.targetFileSizeBytes = targetFileSizeBytes;
     this.key = new PartitionKey(spec, spec.schema());
     this.rowStruct = new RowStruct(spec.schema().asStruct(), schema);
+    this.hasher = new RowHasher(schema);
     for (PartitionField field : spec.fields()) {
       int sourceId = field.sourceId();
       sources.add(
@@ -90,6 +92,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
   @Override
   public void write(InternalRow row) throws IOException {
+    hasher.addRow(row);
     Partition partition = findPartition(row);
     if (partition.index < DIRECT_PARTITION_LIMIT) {
       appendRow(partition, row);
@@ -174,7 +177,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     attempt.stageFragment();
     TaskContext.get().taskMetrics().outputMetrics().setRecordsWritten(rowCount);
     TaskContext.get().taskMetrics().outputMetrics().setBytesWritten(sizeBytes);
-    return new TaskResult(attempt.getBatchIndex(), TaskContext.get().taskAttemptId());
+    return new TaskResult(attempt.getBatchIndex(), TaskContext.get().taskAttemptId(), hasher);
   }
 
   /** Deletes nothing from the store: cleanup reclaims the files of unpublished attempts. */
