@@ -31,6 +31,7 @@ class Query(BaseModel):
     properties: Mapping[str, str] | None = None
     input_versions: Mapping[str, str] | None = None
     csv_options: Mapping[str, Sequence[str]] | None = None
+    json_options: Mapping[str, Sequence[str]] | None = None
     time_zone: str | None = None
     split_input: str | None = None
     batch_size_bytes: int | None = None

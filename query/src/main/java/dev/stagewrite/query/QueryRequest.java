@@ -9,12 +9,13 @@ import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.CheckScope;
+import dev.stagewrite.query.engine.TimeZones;
 import dev.stagewrite.query.sink.ResultWriter;
-import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys the key columns of an upsert
  * @param inputVersions the version number, snapshot id, tag or branch of Iceberg inputs, by name
  * @param csvOptions the {@code KEY=VALUE} options of CSV inputs, by input name
+ * @param jsonOptions the {@code KEY=VALUE} options of JSON inputs, by input name
  * @param parameters the text of each {@code $NAME} in the SQL, the condition and the checks
  * @param inspection present if the request only reads its table
  */
@@ -65,6 +67,7 @@ public record QueryRequest(
     List<String> keys,
     Map<String, String> inputVersions,
     Map<String, List<String>> csvOptions,
+    Map<String, List<String>> jsonOptions,
     Map<String, String> parameters,
     @Nullable Inspection inspection) {
   /** The default of {@code timeZone}. */
@@ -85,18 +88,12 @@ public record QueryRequest(
     properties = properties == null ? Map.of() : Map.copyOf(properties);
     keys = keys == null ? List.of() : List.copyOf(keys);
     inputVersions = inputVersions == null ? Map.of() : Map.copyOf(inputVersions);
-    if (!inputs.keySet().containsAll(inputVersions.keySet())) {
-      throw StagewriteException.ofInvalidInput(
-          "Versions are given for %s, but the inputs are %s",
-          inputVersions.keySet(), inputs.keySet());
-    }
+    checkInputNames("Versions", inputVersions.keySet(), inputs.keySet());
     csvOptions = csvOptions == null ? Map.of() : Map.copyOf(csvOptions);
+    jsonOptions = jsonOptions == null ? Map.of() : Map.copyOf(jsonOptions);
     parameters = parameters == null ? Map.of() : Map.copyOf(parameters);
-    if (!inputs.keySet().containsAll(csvOptions.keySet())) {
-      throw StagewriteException.ofInvalidInput(
-          "CSV options are given for %s, but the inputs are %s",
-          csvOptions.keySet(), inputs.keySet());
-    }
+    checkInputNames("CSV options", csvOptions.keySet(), inputs.keySet());
+    checkInputNames("JSON options", jsonOptions.keySet(), inputs.keySet());
     mode = mode == WriteMode.OVERWRITE && where != null ? WriteMode.OVERWRITE_WHERE : mode;
     TableProperties.checkChanges(properties);
     if (batchSizeBytes != null && batchSizeBytes < 0) {
@@ -110,6 +107,13 @@ public record QueryRequest(
     if (targetFileSizeBytes <= 0) {
       throw StagewriteException.ofInvalidInput(
           "targetFileSizeBytes=%d must be positive", targetFileSizeBytes);
+    }
+  }
+
+  private static void checkInputNames(String subject, Set<String> names, Set<String> inputNames) {
+    if (!inputNames.containsAll(names)) {
+      throw StagewriteException.ofInvalidInput(
+          "%s are given for %s, but the inputs are %s", subject, names, inputNames);
     }
   }
 
@@ -135,6 +139,7 @@ public record QueryRequest(
         null,
         null,
         List.of(),
+        Map.of(),
         Map.of(),
         Map.of(),
         Map.of(),
@@ -164,6 +169,11 @@ public record QueryRequest(
   /** Returns a copy with other {@code csvOptions}. */
   public QueryRequest withCsvOptions(Map<String, List<String>> value) {
     return copyWith(options -> options.csvOptions = value);
+  }
+
+  /** Returns a copy with other {@code jsonOptions}. */
+  public QueryRequest withJsonOptions(Map<String, List<String>> value) {
+    return copyWith(options -> options.jsonOptions = value);
   }
 
   QueryRequest withInspection(Inspection value) {
@@ -282,17 +292,7 @@ public record QueryRequest(
 
   /** Parses {@code timeZone}, whose letter case the engine ignores. */
   public ZoneId parseTimeZone() {
-    String id =
-        ZoneId.getAvailableZoneIds().stream()
-            .filter(timeZone::equalsIgnoreCase)
-            .findAny()
-            .orElse(timeZone);
-    try {
-      return ZoneId.of(id, ZoneId.SHORT_IDS);
-    } catch (DateTimeException e) {
-      throw StagewriteException.ofInvalidInput(
-          "Time zone '%s' is unknown: expected an IANA name such as Asia/Singapore", timeZone);
-    }
+    return TimeZones.parseTimeZone(timeZone);
   }
 
   private QueryRequest copyWith(Consumer<MutableOptions> change) {
@@ -309,6 +309,7 @@ public record QueryRequest(
     private @Nullable Inspection inspection = inspection();
     private Map<String, String> inputVersions = inputVersions();
     private Map<String, List<String>> csvOptions = csvOptions();
+    private Map<String, List<String>> jsonOptions = jsonOptions();
     private Map<String, String> parameters = parameters();
     private WriteMode mode = mode();
     private List<String> partitionBy = partitionBy();
@@ -345,6 +346,7 @@ public record QueryRequest(
           keys,
           inputVersions,
           csvOptions,
+          jsonOptions,
           parameters,
           inspection);
     }
@@ -382,6 +384,7 @@ public record QueryRequest(
     }
     inputVersions.forEach((name, version) -> options.put("input-version " + name, version));
     csvOptions.forEach((name, values) -> options.put("csv-option " + name, encodeOption(values)));
+    jsonOptions.forEach((name, values) -> options.put("json-option " + name, encodeOption(values)));
     parameters.forEach((name, value) -> options.put("parameter " + name, value));
     if (sortBy != null) {
       options.put("sort-by", sortBy);

@@ -13,7 +13,7 @@ import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.source.csv.CsvOptions;
+import dev.stagewrite.query.text.TextOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -54,7 +54,7 @@ public final class QueryOptions {
       arity = "1..*",
       paramLabel = "NAME=LOCATION",
       description =
-          "An Iceberg table, a Parquet file or prefix, or a small CSV file. Repeat a name to list several files.")
+          "An Iceberg table, or a file or prefix of Parquet, CSV or JSON lines. Repeat a name to list several files.")
   private List<String> inputs = new ArrayList<>();
 
   @Option(
@@ -160,8 +160,15 @@ public final class QueryOptions {
       names = "--csv-option",
       paramLabel = "INPUT.KEY=VALUE",
       description =
-          "How to read a CSV input: header, null, type.COLUMN, decimal, date-order, escape, delimiter or totals. Repeatable.")
+          "How to read a CSV input: header, null, type.COLUMN, decimal, date-order, escape, delimiter, totals, encoding, filename-column or error-column. Repeatable.")
   private List<String> csvOptions = new ArrayList<>();
+
+  @Option(
+      names = "--json-option",
+      paramLabel = "INPUT.KEY=VALUE",
+      description =
+          "How to read an input of JSON lines: type.COLUMN, encoding, filename-column or error-column. Repeatable.")
+  private List<String> jsonOptions = new ArrayList<>();
 
   @Mixin private ParameterOption parameters;
 
@@ -183,7 +190,8 @@ public final class QueryOptions {
         .withSortBy(sortBy.isEmpty() ? null : String.join(",", sortBy))
         .withChecks(checks)
         .withInputVersions(KeyValueArguments.parseArguments("--input-version", inputVersions))
-        .withCsvOptions(CsvOptions.groupByInput(csvOptions, locations.keySet()))
+        .withCsvOptions(TextOptions.groupByInput(csvOptions, locations.keySet()))
+        .withJsonOptions(TextOptions.groupByInput(jsonOptions, locations.keySet()))
         .withParameters(parameters.getValues())
         .withProperties(getProperties())
         .withTargetFileSizeBytes(
@@ -250,6 +258,7 @@ public final class QueryOptions {
         || !checks.isEmpty()
         || !inputVersions.isEmpty()
         || !csvOptions.isEmpty()
+        || !jsonOptions.isEmpty()
         || !parameters.getValues().isEmpty()
         || !sortBy.isEmpty()
         || !timeZone.equals(QueryRequest.DEFAULT_TIME_ZONE);

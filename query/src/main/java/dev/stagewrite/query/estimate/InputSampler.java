@@ -9,6 +9,7 @@ import dev.stagewrite.query.parquet.FooterCache;
 import dev.stagewrite.query.parquet.ParquetField;
 import dev.stagewrite.query.parquet.ParquetFooter;
 import dev.stagewrite.query.predicate.ValueRange;
+import dev.stagewrite.query.text.TextFile;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ import org.apache.parquet.format.RowGroup;
 public final class InputSampler {
   private static final int SAMPLE_FILE_COUNT = 4;
 
-  /** The size of a value in a CSV file, which has no footer. */
+  /** The size of a value in a text file, which has no footer. */
   private static final int TEXT_VALUE_BYTES = 6;
 
   /** About the compressed size of an entry in a dictionary page. */
@@ -51,9 +52,9 @@ public final class InputSampler {
 
   /** Returns the estimate of all files of {@code input}, by the input's column names. */
   public static Estimate estimateInput(Environment environment, PinnedInput input) {
-    List<InputFile> files =
-        input.files().stream().filter(file -> file.attachmentName() == null).toList();
-    int sampleCount = Math.min(SAMPLE_FILE_COUNT, files.size());
+    List<InputFile> files = input.files();
+    boolean isText = input.textFormat() != null;
+    int sampleCount = isText ? 0 : Math.min(SAMPLE_FILE_COUNT, files.size());
     List<InputFile> sample =
         IntStream.range(0, sampleCount)
             .mapToObj(index -> files.get(index * (files.size() - 1) / Math.max(1, sampleCount - 1)))
@@ -73,7 +74,12 @@ public final class InputSampler {
                     .mapToDouble(footer -> (double) footer.getMetadata().getNum_rows())
                     .sum()
                 / (double) sample.stream().mapToLong(InputFile::sizeBytes).sum();
-    double rowCount = rowsPerByte * (double) input.sumSizeBytes();
+    double rowCount =
+        rowsPerByte
+            * (double)
+                (isText
+                    ? files.stream().mapToLong(TextFile::estimateContentBytes).sum()
+                    : input.sumSizeBytes());
 
     Map<String, List<Chunk>> chunks = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     FieldMapping mapping = input.fieldMapping();

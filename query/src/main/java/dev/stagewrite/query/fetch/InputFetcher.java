@@ -2,6 +2,7 @@ package dev.stagewrite.query.fetch;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
@@ -12,7 +13,9 @@ import dev.stagewrite.query.parquet.FooterCache;
 import dev.stagewrite.query.parquet.ParquetAssembler;
 import dev.stagewrite.query.parquet.ParquetFooter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -54,7 +57,7 @@ public final class InputFetcher {
     this.attachments = attachments;
   }
 
-  /** Creates a fetcher for inputs that are not CSV. */
+  /** Creates a fetcher for inputs without plan attachments. */
   public InputFetcher(Environment environment, Path scratchRoot) {
     this(
         environment,
@@ -95,26 +98,19 @@ public final class InputFetcher {
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
     FileSelector selector = new FileSelector(input, fetched.getConversions());
     try {
-      for (int start = 0; start < input.files().size(); start += WINDOW_FILE_COUNT) {
-        List<InputFile> files =
-            input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
-        List<Optional<ParquetFooter>> footers =
-            environment.parallelism().limitTo(FOOTER_CONCURRENCY).map(files, footerReader);
-        List<BitSet> bitmaps = DeletedRows.readBitmaps(this, input.withFiles(files));
-        List<FileSelection> selections = new ArrayList<>();
-        for (int index = 0; index < files.size(); index++) {
-          InputFile file = files.get(index);
-          BitSet deletedRows = bitmaps.get(index);
-          footers
-              .get(index)
-              .flatMap(footer -> selector.selectParts(file, footer, deletedRows))
-              .ifPresent(selections::add);
-        }
-        copySelections(selections, fetched);
+      if (input.textFormat() == null) {
+        copyParquetFiles(input, footerReader, selector, fetched);
+      } else {
+        DeleteEnginePool.useEngine(
+            scratchRoot,
+            engine ->
+                new TextConverter(
+                        engine, input, columnNames, path -> copyLocalFile(path, selector, fetched))
+                    .convertFiles(environment, input.files()));
       }
       fetched.joinFiles();
       return fetched;
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       fetched.close();
       throw new StagewriteException(
           ErrorCode.FAILURE,
@@ -124,6 +120,39 @@ public final class InputFetcher {
       fetched.close();
       throw e;
     }
+  }
+
+  private void copyParquetFiles(
+      PinnedInput input,
+      Function<InputFile, Optional<ParquetFooter>> footerReader,
+      FileSelector selector,
+      FetchedInput fetched)
+      throws IOException {
+    for (int start = 0; start < input.files().size(); start += WINDOW_FILE_COUNT) {
+      List<InputFile> files =
+          input.files().subList(start, Math.min(start + WINDOW_FILE_COUNT, input.files().size()));
+      List<Optional<ParquetFooter>> footers =
+          environment.parallelism().limitTo(FOOTER_CONCURRENCY).map(files, footerReader);
+      List<BitSet> bitmaps = DeletedRows.readBitmaps(this, input.withFiles(files));
+      List<FileSelection> selections = new ArrayList<>();
+      for (int index = 0; index < files.size(); index++) {
+        InputFile file = files.get(index);
+        BitSet deletedRows = bitmaps.get(index);
+        footers
+            .get(index)
+            .flatMap(footer -> selector.selectParts(file, footer, deletedRows))
+            .ifPresent(selections::add);
+      }
+      copySelections(selections, fetched);
+    }
+  }
+
+  private void copyLocalFile(Path path, FileSelector selector, FetchedInput fetched)
+      throws IOException {
+    InputFile file = new InputFile(Location.of(path), Files.size(path), null);
+    ParquetFooter footer =
+        ParquetFooter.read(new LocalObjectStore(), file.location(), null, file.sizeBytes());
+    copySelections(selector.selectParts(file, footer, new BitSet()).stream().toList(), fetched);
   }
 
   /** Only adjacent files of one schema share a copy, which keeps the rows in input order. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentialSource the catalog table with which a process gets the credentials for the files
  * @param truncatedColumns the columns whose digits below a microsecond the query drops, so that
  *     they do not fail the read; null for none
+ * @param textFormat null unless the files are CSV or JSON
  */
 public record PinnedInput(
     String name,
@@ -30,11 +31,12 @@ public record PinnedInput(
     List<InputFilter> filters,
     @Nullable FieldMapping fieldMapping,
     @Nullable Location credentialSource,
-    @Nullable List<String> truncatedColumns) {
+    @Nullable List<String> truncatedColumns,
+    @Nullable TextFormat textFormat) {
   /** The name under which a check or an inspecting query sees its table. */
   public static final String TABLE_NAME = "t";
 
-  /** Describes an input without truncated columns. */
+  /** Describes a Parquet input without truncated columns. */
   public PinnedInput(
       String name,
       List<Column> columns,
@@ -42,7 +44,7 @@ public record PinnedInput(
       List<InputFilter> filters,
       @Nullable FieldMapping fieldMapping,
       @Nullable Location credentialSource) {
-    this(name, columns, files, filters, fieldMapping, credentialSource, null);
+    this(name, columns, files, filters, fieldMapping, credentialSource, null, null);
   }
 
   /** Describes an input that each process reads with its own credentials. */
@@ -83,25 +85,46 @@ public record PinnedInput(
   /** Returns the same input with other files. */
   public PinnedInput withFiles(List<InputFile> otherFiles) {
     return new PinnedInput(
-        name, columns, otherFiles, filters, fieldMapping, credentialSource, truncatedColumns);
+        name,
+        columns,
+        otherFiles,
+        filters,
+        fieldMapping,
+        credentialSource,
+        truncatedColumns,
+        textFormat);
   }
 
   /** Returns the same input with only {@code otherColumns}. */
   public PinnedInput withColumns(List<Column> otherColumns) {
     return new PinnedInput(
-        name, otherColumns, files, filters, fieldMapping, credentialSource, truncatedColumns);
+        name,
+        otherColumns,
+        files,
+        filters,
+        fieldMapping,
+        credentialSource,
+        truncatedColumns,
+        textFormat);
   }
 
   /** Returns the same input with other filters. */
   public PinnedInput withFilters(List<InputFilter> otherFilters) {
     return new PinnedInput(
-        name, columns, files, otherFilters, fieldMapping, credentialSource, truncatedColumns);
+        name,
+        columns,
+        files,
+        otherFilters,
+        fieldMapping,
+        credentialSource,
+        truncatedColumns,
+        textFormat);
   }
 
   /** Returns the same input, in which {@code columnNames} are truncated to microseconds. */
   public PinnedInput withTruncatedColumns(List<String> columnNames) {
     return new PinnedInput(
-        name, columns, files, filters, fieldMapping, credentialSource, columnNames);
+        name, columns, files, filters, fieldMapping, credentialSource, columnNames, textFormat);
   }
 
   /** Returns whether {@code columnName} is one of {@link #truncatedColumns}. */

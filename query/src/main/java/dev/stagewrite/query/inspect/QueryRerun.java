@@ -70,6 +70,10 @@ final class QueryRerun {
                 .map(opened -> plannedInput.withFiles(opened.pinInput(List.of()).files()))
                 .orElse(plannedInput);
         Set<String> columnNames = new HashSet<>(input.listColumnNames());
+        if (input.textFormat() != null) {
+          // A value need not fit the type of a column that the job did not read.
+          columnNames.retainAll(plan.getColumnsRead(plannedInput));
+        }
         source.ifPresent(opened -> columnNames.removeIf(name -> !isReadable(opened, name)));
         inputs.add(
             fetcher.fetchInput(

@@ -92,7 +92,7 @@ final class KeyStatistics {
       Environment environment, Source.InputScan scan, String column, int fileIndex) {
     PinnedInput input = scan.input();
     InputFile file = input.files().get(fileIndex);
-    if (file.attachmentName() != null || file.partitionValues().containsKey(column)) {
+    if (input.textFormat() != null || file.partitionValues().containsKey(column)) {
       return Optional.empty();
     }
     ParquetFooter footer =
@@ -142,7 +142,7 @@ final class KeyStatistics {
   static ValueRange readRange(
       Environment environment, PinnedInput input, InputFile file, String column) {
     ValueRange unknown = new ValueRange(null, null, true, true);
-    if (file.attachmentName() != null) {
+    if (input.textFormat() != null) {
       return unknown;
     }
     ParquetFooter footer =

@@ -1,218 +1,240 @@
 package dev.stagewrite.query.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
-import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.engine.TimeZones;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.input.TextFormat;
 import dev.stagewrite.query.predicate.InputFilter;
-import dev.stagewrite.query.source.csv.CsvOptions;
-import dev.stagewrite.query.source.csv.CsvTable;
+import dev.stagewrite.query.predicate.RowPredicate;
+import dev.stagewrite.query.predicate.ValueRange;
+import dev.stagewrite.query.source.text.TextSchema;
+import dev.stagewrite.query.text.TextFile;
+import dev.stagewrite.query.text.TextOptions;
+import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
-/** Small CSV files, parsed once into one Parquet file that is stored with the plan. */
+/** CSV or JSON files. The plan fixes their types, and the workers read and check every row. */
 public final class CsvSource implements InputSource {
-  private static final int SIZE_LIMIT_BYTES = 256_000_000;
-  private static final Pattern NAME_PATTERN = Pattern.compile("(?is).*\\.(csv|tsv)(\\.gz)?");
+  private final TextOptions options;
+  private final TextSchema schema;
+  private final TextFormat format;
+  private final List<Column> columns;
 
-  private final CsvOptions options;
-  private final CsvTable table;
-  private final PinnedInput input;
-  private final Payload content;
+  /** The directory columns that the files do not store. */
+  private final List<String> directoryNames = new ArrayList<>();
 
+  private final List<InputFile> files;
+
+  /**
+   * Samples {@code objects}.
+   *
+   * @param timeZone that of {@code TIMESTAMPTZ} values without an offset
+   */
   CsvSource(
-      ObjectStore store,
-      Engine engine,
-      CsvOptions options,
-      Set<Location> inputLocations,
-      List<ObjectInfo> files,
-      String attachmentName) {
+      Environment environment,
+      TextOptions options,
+      List<Location> locations,
+      DirectoryColumns directories,
+      List<ObjectInfo> objects,
+      String timeZone) {
     this.options = options;
-    checkSize(files.stream().mapToLong(ObjectInfo::sizeBytes).sum());
-    Path path = engine.getDirectory().resolve("csv-input");
-    table = new CsvTable(engine, options);
-    try (table) {
-      long sizeBytes = 0;
-      for (ObjectInfo file : files) {
-        byte[] text = readFile(store, file, path);
-        sizeBytes += text.length;
-        checkSize(sizeBytes);
-        table.addFile(file.location(), text);
-      }
-      String sql = formatSelect(files.stream().map(ObjectInfo::location).toList(), inputLocations);
-      engine.execute(
-          "COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd)"
-              .formatted(sql, Sql.quoteLiteral(path)));
-      content = Payload.of(Files.readAllBytes(path));
-      InputFile file =
-          new InputFile(
-              files.get(0).location(),
-              Files.size(path),
-              null,
-              Map.of(),
-              null,
-              null,
-              List.of(0L),
-              attachmentName);
-      input = PinnedInput.ofParquet(options.inputName(), engine.describeQuery(sql), List.of(file));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } finally {
-      ScratchDirectory.deleteRecursively(path);
-    }
-  }
-
-  private void checkSize(long sizeBytes) {
-    if (sizeBytes > SIZE_LIMIT_BYTES) {
-      throw StagewriteException.ofInvalidInput(
-          "CSV input '%s' has at least %d bytes, above the limit of %d; convert it to Parquet",
-          options.inputName(), sizeBytes, SIZE_LIMIT_BYTES);
-    }
-  }
-
-  private static byte[] readFile(ObjectStore store, ObjectInfo file, Path path) throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(
-            path,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.TRUNCATE_EXISTING,
-            StandardOpenOption.WRITE)) {
-      store.readRange(file.location(), file.etag(), 0, file.sizeBytes(), RangeSink.of(channel));
-    }
-    try (InputStream stored = Files.newInputStream(path);
-        InputStream text =
-            file.location().getName().matches("(?is).*\\.gz")
-                ? new GZIPInputStream(stored)
-                : stored) {
-      return text.readNBytes(SIZE_LIMIT_BYTES + 1);
-    } catch (ZipException | EOFException e) {
-      throw StagewriteException.ofInvalidInput("Cannot decompress %s: %s", file.location(), e);
-    }
-  }
-
-  private String formatSelect(List<Location> locations, Set<Location> inputLocations) {
-    List<String> items = new ArrayList<>(table.formatSelectList());
-    DirectoryColumns directories = new DirectoryColumns(locations, table::hasColumn);
+    List<InputFile> plainFiles = objects.stream().map(file -> toInputFile(file, options)).toList();
+    schema = TextSchema.inferSchema(environment, options, plainFiles);
+    // No query reads an ambiguous column, so none of its values makes a row malformed.
+    List<Column> checkedColumns =
+        schema.columns().stream()
+            .map(
+                column ->
+                    schema.ambiguities().containsKey(column.name())
+                        ? new Column(column.name(), SqlType.VARCHAR)
+                        : column)
+            .toList();
+    format =
+        new TextFormat(
+            options.kind(),
+            options.options(),
+            checkedColumns,
+            TimeZones.parseTimeZone(timeZone).getId(),
+            schema.dialects());
+    Map<String, Column> columnsByKey = new LinkedHashMap<>();
+    schema.columns().forEach(column -> columnsByKey.put(SqlTypes.foldName(column.name()), column));
     for (Column column : directories.getColumns()) {
-      List<String> values =
-          locations.stream()
-              .map(
-                  location ->
-                      table.hasColumn(column.name())
-                              && !HivePath.listPartitionNames(location, inputLocations)
-                                  .contains(SqlTypes.foldName(column.name()))
-                          ? null
-                          : directories.getValues(location).get(column.name()))
-              .map(value -> value == null ? "NULL" : Sql.quoteLiteral(value))
-              .toList();
-      if (table.hasColumn(column.name())) {
-        table.checkDirectoryValues(column.name(), values + "[file_index + 1]::VARCHAR", locations);
-      } else {
-        items.add(
-            "%s[file_index + 1]::%s AS %s"
-                .formatted(values, column.type(), Sql.quoteIdentifier(column.name())));
+      if (columnsByKey.putIfAbsent(SqlTypes.foldName(column.name()), column) == null) {
+        directoryNames.add(column.name());
       }
     }
-    return "SELECT " + String.join(", ", items) + " FROM " + CsvTable.NAME;
+    for (String name :
+        Stream.concat(options.findFilenameColumn().stream(), options.findErrorColumn().stream())
+            .toList()) {
+      if (columnsByKey.put(SqlTypes.foldName(name), new Column(name, SqlType.VARCHAR)) != null) {
+        throw StagewriteException.ofInvalidInput(
+            "Input '%s' already has a column '%s'; give its filename-column or error-column another name",
+            options.inputName(), name);
+      }
+    }
+    columns = List.copyOf(columnsByKey.values());
+    Set<Location> roots = Set.copyOf(locations);
+    files =
+        plainFiles.stream()
+            .map(file -> addDirectoryValues(file, directories, columnsByKey, roots))
+            .toList();
   }
 
-  static boolean isCsv(Location location) {
-    return NAME_PATTERN.matcher(location.uri()).matches();
+  /** {@code InputSplitter} never divides a file that has one row group. */
+  private static InputFile toInputFile(ObjectInfo file, TextOptions options) {
+    List<Long> offsets = TextFile.isDivisible(file.location(), options) ? List.of() : List.of(0L);
+    return new InputFile(
+        file.location(), file.sizeBytes(), file.etag(), Map.of(), null, null, offsets, null);
+  }
+
+  /** A stored column gets the value too, so that a worker can compare each row with it. */
+  private InputFile addDirectoryValues(
+      InputFile file,
+      DirectoryColumns directories,
+      Map<String, Column> columnsByKey,
+      Set<Location> roots) {
+    Map<String, @Nullable String> values = new TreeMap<>();
+    directories
+        .getValues(file.location())
+        .forEach(
+            (name, value) -> {
+              String key = SqlTypes.foldName(name);
+              if (directoryNames.contains(name)
+                  || HivePath.listPartitionNames(file.location(), roots).contains(key)) {
+                values.put(requireNonNull(columnsByKey.get(key)).name(), value);
+              }
+            });
+    return file.withPartitionValues(values);
   }
 
   /**
-   * Refuses the input if its first row may be data, which would be lost. See journal/csv-inputs.md.
+   * Refuses the input if its first row may be data that would vanish unseen. See
+   * journal/csv-inputs.md.
    *
-   * @param usesColumnNames whether the query refers to a column of this input by name
+   * @param usesColumnNames tells whether the query refers by name to one of some columns of this
+   *     input
    * @param resultNames the column names of the query's result
    * @param tableNames the column names of the existing output table
    */
   public void checkHeader(
       BooleanSupplier usesColumnNames, Set<String> resultNames, Set<String> tableNames) {
-    List<String> names = input.columns().stream().map(Column::name).toList();
-    boolean namesResultColumns = resultNames.containsAll(names) && tableNames.containsAll(names);
-    if (!table.hasCertainHeader() && !namesResultColumns && !usesColumnNames.getAsBoolean()) {
-      throw StagewriteException.ofInvalidInput(
-          "The first row %s of CSV input '%s' (%s) is ambiguous: it may be a header or data. %s %s (or false), or use one of its column names in the query",
-          names,
-          input.name(),
-          input.files().get(0).location(),
-          table.hasSkippedRows() ? "Remove the title rows above it and pass" : "Pass",
-          options.formatArgument("header=true"));
+    List<String> names = schema.columns().stream().map(Column::name).toList();
+    TextSchema.HeaderEvidence evidence = schema.header();
+    if (evidence == TextSchema.HeaderEvidence.CERTAIN
+        || (resultNames.containsAll(names)
+            && (evidence == TextSchema.HeaderEvidence.WORDS_ABOVE_VALUES
+                || tableNames.containsAll(names)))
+        || usesColumnNames.getAsBoolean()) {
+      return;
     }
+    throw StagewriteException.ofInvalidInput(
+        "The first row %s of CSV input '%s' (%s) is ambiguous: it may be a header or data. %s %s (or false), or use one of its column names in the query",
+        names,
+        options.inputName(),
+        files.get(0).location(),
+        evidence == TextSchema.HeaderEvidence.NONE_BELOW_TITLES
+            ? "Remove the title rows above it and pass"
+            : "Pass",
+        options.formatArgument("header=true"));
+  }
+
+  private static Stream<CsvSource> selectSourcesWithEmptyColumns(Collection<InputSource> sources) {
+    return sources.stream()
+        .filter(CsvSource.class::isInstance)
+        .map(CsvSource.class::cast)
+        .filter(source -> !source.listEmptyColumns().isEmpty());
+  }
+
+  private List<String> listEmptyColumns() {
+    return schema.columns().stream()
+        .filter(column -> column.type().containsType(SqlType.NULL::equals))
+        .map(Column::name)
+        .toList();
   }
 
   /**
-   * Returns the result of {@code step}. If it refuses its input, the message also names the CSV
-   * columns of {@code sources} that are text only because they have no value.
+   * Returns the result of {@code step}. If it refuses its input, the message also names the columns
+   * of {@code sources} that have no type because they have no value.
    */
   public static <T> T explainEmptyColumns(Collection<InputSource> sources, Supplier<T> step) {
     try {
       return step.get();
     } catch (StagewriteException e) {
-      StringJoiner hints = new StringJoiner(" ");
-      for (InputSource source : sources) {
-        if (source instanceof CsvSource csv && !csv.table.listEmptyColumns().isEmpty()) {
-          hints.add(
-              "The columns %s of CSV input '%s' have no value, so they are VARCHAR. To give one another type, pass %s."
-                  .formatted(
-                      csv.table.listEmptyColumns(),
-                      csv.options.inputName(),
-                      csv.options.formatArgument("type.COLUMN=TYPE")));
-        }
-      }
-      if (hints.length() == 0 || e.getCode() != ErrorCode.INVALID_INPUT) {
+      String hints =
+          selectSourcesWithEmptyColumns(sources)
+              .map(
+                  source ->
+                      "The columns %s of input '%s' have no value, so they have no type. To give one a type, pass %s."
+                          .formatted(
+                              source.listEmptyColumns(),
+                              source.options.inputName(),
+                              source.options.formatTypeArgument("COLUMN", "TYPE")))
+              .collect(Collectors.joining(" "));
+      if (hints.isEmpty() || e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
       }
       throw new StagewriteException(e.getCode(), e.getMessage() + "\n" + hints, e);
     }
   }
 
-  Payload getContent() {
-    return content;
+  /**
+   * Makes the untyped columns that the table lacks text, if one of {@code sources} has a column
+   * without a value. Such a column is usually a comment, and would otherwise become an integer.
+   */
+  public static Schema assignTextTypes(
+      Collection<InputSource> sources, Schema result, Set<String> tableNames) {
+    if (selectSourcesWithEmptyColumns(sources).findAny().isEmpty()) {
+      return result;
+    }
+    return new Schema(
+        result.columns().stream()
+            .map(
+                field ->
+                    field.type().equals(Types.UnknownType.get())
+                            && tableNames.stream().noneMatch(field.name()::equalsIgnoreCase)
+                        ? Types.NestedField.from(field).ofType(Types.StringType.get()).build()
+                        : field)
+            .toList());
   }
 
   @Override
   public List<Column> getColumns() {
-    return input.columns();
+    return columns;
   }
 
   @Override
   public long sumSizeBytes() {
-    return input.sumSizeBytes();
+    return files.stream().mapToLong(InputFile::sizeBytes).sum();
   }
 
   @Override
   public List<String> getPartitionColumns() {
-    return List.of();
+    return directoryNames.stream()
+        .filter(name -> files.stream().allMatch(file -> file.partitionValues().containsKey(name)))
+        .toList();
   }
 
   @Override
@@ -222,12 +244,29 @@ public final class CsvSource implements InputSource {
 
   @Override
   public List<PartialColumn> checkColumns(Set<String> columnNames) {
-    table.refuseAmbiguousColumns(columnNames);
+    for (Column column : columns) {
+      if (columnNames.contains(column.name()) && schema.ambiguities().containsKey(column.name())) {
+        throw StagewriteException.ofInvalidInput("%s", schema.ambiguities().get(column.name()));
+      }
+    }
     return List.of();
   }
 
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
-    return input;
+    RowPredicate predicate = RowPredicate.parseFilters(filters, columns);
+    List<InputFile> matchingFiles =
+        files.stream()
+            .filter(
+                file ->
+                    predicate.mayMatch(
+                        column ->
+                            directoryNames.contains(column.name())
+                                ? ValueRange.ofConstant(
+                                    column.type(), file.partitionValues().get(column.name()))
+                                : ValueRange.UNKNOWN))
+            .toList();
+    return new PinnedInput(
+        options.inputName(), columns, matchingFiles, filters, null, null, null, format);
   }
 }

@@ -12,6 +12,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.query.input.TextFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -228,7 +229,8 @@ public final class InputLocator {
   /** Directory markers and Hive's empty buckets also have no bytes, but not these extensions. */
   private static void refuseTruncatedFile(String name, ObjectInfo file) {
     if (file.sizeBytes() == 0
-        && (file.location().getName().endsWith(".parquet") || CsvSource.isCsv(file.location()))) {
+        && (file.location().getName().endsWith(".parquet")
+            || TextFormat.Kind.findKind(file.location()).isPresent())) {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' has the file %s with 0 bytes, which is truncated or still being written. Write it again, or delete it if it should have no rows",
           name, file.location());

@@ -9,54 +9,67 @@ import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.source.csv.CsvOptions;
+import dev.stagewrite.query.text.TextOptions;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Fixes the content of inputs, and reads their schemas. Its threads share the engine under its
- * monitor.
- */
+/** Fixes the content of inputs, and reads their schemas. */
 public final class InputResolver {
   private static final int CONCURRENT_INPUT_COUNT = 8;
 
   private final Environment environment;
-  private final Engine engine;
   private final ReadOptions parquetOptions;
-  private final Map<String, List<String>> csvOptions;
+  private final TextSettings textSettings;
   private final InputLocator locator;
   private final Map<String, InputInventory.Entry> inventory = new ConcurrentSkipListMap<>();
-  private final Map<String, Payload> attachments = new TreeMap<>();
 
   /**
    * Creates a resolver at the time of the submit, from which the staleness bound of listings
    * counts.
    */
   public InputResolver(Environment environment, Engine engine) {
-    this(environment, new InputLocator(environment), engine, Map.of(), ReadOptions.DEFAULT);
+    this(
+        environment,
+        new InputLocator(environment),
+        engine,
+        TextSettings.DEFAULT,
+        ReadOptions.DEFAULT);
   }
 
-  /**
-   * Takes a locator from the time of the submit, the {@code KEY=VALUE} options of CSV inputs, by
-   * input name, and those of Parquet inputs.
-   */
+  /** Takes a locator from the time of the submit, and the options of text and Parquet inputs. */
+  public InputResolver(
+      Environment environment,
+      InputLocator locator,
+      Engine engine,
+      TextSettings textSettings,
+      ReadOptions parquetOptions) {
+    this.parquetOptions = parquetOptions;
+    this.textSettings = textSettings;
+    this.environment = environment;
+    this.locator = locator;
+  }
+
+  /** Takes only the options of CSV inputs, which get the time zone of {@code engine}. */
   public InputResolver(
       Environment environment,
       InputLocator locator,
       Engine engine,
       Map<String, List<String>> csvOptions,
       ReadOptions parquetOptions) {
-    this.parquetOptions = parquetOptions;
-    this.csvOptions = csvOptions;
-    this.environment = environment;
-    this.engine = engine;
-    this.locator = locator;
+    this(
+        environment,
+        locator,
+        engine,
+        new TextSettings(
+            csvOptions,
+            Map.of(),
+            engine.query("SELECT current_setting('TimeZone')", row -> row.getString(1)).get(0)),
+        parquetOptions);
   }
 
   static String formatCsvAttachmentName(String inputName) {
@@ -65,9 +78,7 @@ public final class InputResolver {
 
   /** Returns the files that must be stored with the plan. */
   public Map<String, Payload> getAttachments() {
-    Map<String, Payload> files = new TreeMap<>(attachments);
-    files.put(InputInventory.ATTACHMENT_NAME, new InputInventory(inventory).toPayload());
-    return files;
+    return Map.of(InputInventory.ATTACHMENT_NAME, new InputInventory(inventory).toPayload());
   }
 
   /** Opens inputs concurrently, and returns them by name. {@code versions} selects snapshots. */
@@ -86,9 +97,7 @@ public final class InputResolver {
     return sources;
   }
 
-  /**
-   * Opens one Iceberg table, or any number of files and prefixes that are all Parquet or all CSV.
-   */
+  /** Opens one Iceberg table, or any number of files and prefixes that are all of one format. */
   public InputSource openInput(String name, List<Location> givenLocations) {
     return openInput(name, givenLocations, null);
   }
@@ -98,14 +107,8 @@ public final class InputResolver {
     List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
     InputLocator.Content content = locator.locateInput(name, givenLocations);
     inventory.put(name, content.toInventoryEntry());
-    CsvOptions options = new CsvOptions(name, csvOptions.getOrDefault(name, List.of()));
+    Optional<TextOptions> textOptions = textSettings.findOptions(name, content.files());
     TableMetadata metadata = content.metadata();
-    boolean isCsv =
-        metadata == null
-            && content.files().stream().allMatch(file -> CsvSource.isCsv(file.location()));
-    if (!isCsv && !options.options().isEmpty()) {
-      throw StagewriteException.ofInvalidInput("Input '%s' has CSV options, but is not CSV", name);
-    }
     if (metadata != null) {
       Snapshot snapshot = metadata.currentSnapshot();
       if (version != null) {
@@ -125,15 +128,14 @@ public final class InputResolver {
           "Input '%s' has the version '%s', but is not an Iceberg table", name, version);
     }
     List<ObjectInfo> files = content.files();
-    if (isCsv) {
-      synchronized (engine) {
-        String attachmentName = formatCsvAttachmentName(name);
-        CsvSource source =
-            new CsvSource(
-                environment.store(), engine, options, Set.copyOf(locations), files, attachmentName);
-        attachments.put(attachmentName, source.getContent());
-        return source;
-      }
+    if (textOptions.isPresent()) {
+      return new CsvSource(
+          environment,
+          textOptions.get(),
+          locations,
+          new DirectoryColumns(files.stream().map(ObjectInfo::location).toList()),
+          files,
+          textSettings.timeZone());
     }
     return new ParquetSource(environment, name, locations, files, parquetOptions);
   }

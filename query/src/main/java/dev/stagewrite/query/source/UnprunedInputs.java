@@ -8,7 +8,9 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.query.text.TextOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,15 +42,6 @@ public final class UnprunedInputs {
       return Optional.empty();
     }
     Environment environment = job.getTable().getEnvironment();
-    if (entry.files().stream().anyMatch(file -> CsvSource.isCsv(file.location()))) {
-      return environment
-          .store()
-          .headObject(job.getAttachment(InputResolver.formatCsvAttachmentName(storedName)))
-          .map(
-              rows ->
-                  new ParquetSource(
-                      environment, name, List.of(), List.of(rows), ReadOptions.DEFAULT));
-    }
     List<Location> locations =
         Json.decodeValue(
                 job.getPlan().options().getOrDefault("inputs", "{}").getBytes(UTF_8),
@@ -59,6 +52,26 @@ public final class UnprunedInputs {
                 location ->
                     Json.MAPPER.convertValue(location, Location.class).removeTrailingSlash())
             .toList();
+    TextSettings settings = TextSettings.readSettings(job, storedName);
+    Optional<TextOptions> textOptions = settings.findOptions(storedName, entry.files());
+    if (textOptions.isPresent()) {
+      // Releases before 0.4.0 stored the parsed rows of a CSV input with the plan.
+      Optional<ObjectInfo> rows =
+          environment
+              .store()
+              .headObject(job.getAttachment(InputResolver.formatCsvAttachmentName(storedName)));
+      return Optional.of(
+          rows.isPresent()
+              ? new ParquetSource(
+                  environment, name, List.of(), List.of(rows.get()), ReadOptions.DEFAULT)
+              : new CsvSource(
+                  environment,
+                  new TextOptions(textOptions.get().kind(), name, textOptions.get().options()),
+                  locations,
+                  new DirectoryColumns(entry.files().stream().map(ObjectInfo::location).toList()),
+                  entry.files(),
+                  settings.timeZone()));
+    }
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(job.getPlan());
     if (!entry.files().isEmpty()) {
       return Optional.of(

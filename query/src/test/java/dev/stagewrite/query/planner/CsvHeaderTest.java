@@ -2,14 +2,17 @@ package dev.stagewrite.query.planner;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.QueryRequest;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The first row of a CSV file is a header only if the file, the query or the table shows it. */
 class CsvHeaderTest extends QueryTestBase {
   private static final String ROWS = "Rotterdam,Netherlands\nHamburg,Germany\n";
+  private static final String COUNT_SQL = "SELECT count(*) AS port_count FROM ports";
 
   @BeforeEach
   void addInputs() {
@@ -30,7 +33,7 @@ class CsvHeaderTest extends QueryTestBase {
     for (String sql :
         List.of(
             "FROM ports",
-            "SELECT count(*) AS port_count FROM ports",
+            COUNT_SQL,
             "SELECT v, b FROM e JOIN ports p(a, b) ON port = a",
             "SELECT #1 AS rotterdam FROM ports ORDER BY rotterdam",
             "SELECT p FROM ports p",
@@ -63,7 +66,7 @@ class CsvHeaderTest extends QueryTestBase {
       assertAmbiguous("FROM ports", "[" + row.replace(",", ", ") + "]");
     }
     fixture.addCsvInput("ports", "DE,pending\nFR,12\nPL,7\n");
-    assertAmbiguous("FROM ports", "[DE, pending]");
+    assertAmbiguous(COUNT_SQL, "[DE, pending]");
   }
 
   @Test
@@ -76,7 +79,7 @@ class CsvHeaderTest extends QueryTestBase {
   void namesTheOptionForColumnWithoutValues() {
     fixture.addCsvInput("ports", "port,fee\nBusan,\n");
     assertThatThrownBy(
-            () -> fixture.openJob(fixture.createRequest("SELECT fee * 2 AS fee FROM ports")))
+            () -> fixture.openJob(fixture.createRequest("SELECT year(fee) AS fee FROM ports")))
         .hasMessageContainingAll("[fee]", "--csv-option 'ports.type.");
   }
 
@@ -96,9 +99,16 @@ class CsvHeaderTest extends QueryTestBase {
   }
 
   @Test
-  void acceptsHeaderThatDiffersFromTheRows() {
+  void acceptsWordsAboveTypedColumnsOnlyIfTheyNameTheResult() {
     fixture.addCsvInput("ports", "Port,Zip\nRotterdam,03011\nHamburg,20457\n");
-    fixture.runAndCompare(fixture.createRequest("SELECT count(*) AS port_count FROM ports"), 1);
+    assertAmbiguous(COUNT_SQL, "[Port, Zip]");
+    fixture.runAndCompare(
+        fixture.createRequest(COUNT_SQL).withCsvOptions(Map.of("ports", List.of("header=true"))),
+        1);
+    Job job = fixture.openJob(fixture.createRequest("FROM ports"));
+    fixture.runJob(job, 1);
+    fixture.assertSameRows(
+        job.getTable(), "FROM (VALUES ('Rotterdam', '03011'), ('Hamburg', '20457'))");
   }
 
   @Test
@@ -108,21 +118,5 @@ class CsvHeaderTest extends QueryTestBase {
     fixture.runAndCompare(first, 1);
     fixture.runAndCompare(
         QueryRequest.of("second", first.table(), "FROM ports", first.inputs()), 1);
-  }
-
-  @Test
-  void refusesFirstRowWithStatusWordsOrARecurringValue() {
-    for (String row : List.of("DE,pending,open", "FR,later,soon", "INV-1,later,soon")) {
-      fixture.addCsvInput("ports", row + "\nFR,12,3\nINV-20,7,4\n");
-      assertAmbiguous("FROM ports", "[" + row.replace(",", ", ") + "]");
-    }
-  }
-
-  @Test
-  void acceptsStatusWordBesideOtherColumnNames() {
-    for (String header : List.of("symbol,open,close", "region,pending,open", "FR,fee,tax")) {
-      fixture.addCsvInput("ports", header + "\nFR,12,3\nNL,7,4\n");
-      fixture.runAndCompare(fixture.createRequest("SELECT count(*) AS port_count FROM ports"), 1);
-    }
   }
 }

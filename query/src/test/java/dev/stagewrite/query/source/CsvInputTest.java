@@ -157,7 +157,7 @@ class CsvInputTest extends InputTestBase {
   void keepsTextThatANumberWouldChange() {
     assertThat(
             openCsv(
-                    "count,phone,long_id,code,flag,time,rate\n-1,+4912,12345678901234567890,1F5,TRUE,2027-01-01T10:00:00Z,0.125\n2,+4913,1,2E7,false,2027-01-01 10:00:00+02,1.125")
+                    "count,phone,long_id,code,flag,time,rate\n-1,+4912,12345678901234567890,2E7,TRUE,2027-01-01T10:00:00Z,0.125\n2,+4913,1,1F5,false,2027-01-01 10:00:00+02,1.125")
                 .getColumns())
         .extracting(column -> column.type().toString())
         .containsExactly(
@@ -185,8 +185,9 @@ class CsvInputTest extends InputTestBase {
     assertInvalid(() -> openCsv("a,b,c\n1,2,3\n4,5\n6,7,8\n"), "rates.csv", "[4, 5]");
     assertInvalid(() -> openCsv("a,b\n1,2,3\n4,5,6\n"), "[1, 2, 3]");
     assertInvalid(() -> openCsv("a,b\n1,2\na,b\n"), "repeats");
-    assertInvalid(() -> openCsv("name,fee\na,1.50\nb,2\nTotal,3.50\n"), "total of column 'fee'");
-    assertThat(fixture.readRows(openCsv("name,fee\nShell,1\nTotal,2\n").pinInput(List.of())))
+    assertInvalid(() -> openCsv("name,fee\na,1.50\nb,2\nTotal,3.50\n"), "may be a total");
+    assertThat(
+            fixture.readRows(openCsv("name,fee\nShell,1\nTotal Energies,2\n").pinInput(List.of())))
         .hasSize(2);
     assertInvalid(() -> openCsv("a,A\n1,2\n"), "twice");
     assertInvalid(() -> openCsv("x,1.5\ny,2.5\n"), "header");
@@ -226,8 +227,7 @@ class CsvInputTest extends InputTestBase {
   @Test
   void refusesUtf16AndInputPastTheLimits() throws IOException {
     assertInvalid(() -> openCsv(",".repeat(200_000)), "2000 columns");
-    assertInvalid(
-        () -> openCsv("a,b\n1," + "x".repeat(3_000_000)), "rates.csv", "characters in a cell");
+    assertInvalid(() -> openCsv("a,b\n1," + "x".repeat(3_000_000)), "rates.csv", "bytes in a cell");
     fixture.writeFile("rates.csv", "a,b\n1,2\n".getBytes(StandardCharsets.UTF_16LE));
     assertInvalid(() -> fixture.openInput("rates.csv"), "UTF-8");
   }

@@ -8,7 +8,6 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
@@ -52,6 +51,7 @@ final class InputFixture implements AutoCloseable {
   final Path root;
   final Engine engine;
   final Map<String, List<String>> csvOptions = new HashMap<>();
+  final Map<String, List<String>> jsonOptions = new HashMap<>();
   final InputResolver resolver;
   final InputFetcher fetcher;
 
@@ -60,18 +60,12 @@ final class InputFixture implements AutoCloseable {
     engine = new Engine(EngineSettings.of(root.resolve("scratch"), 1).withTimeZone("Asia/Kolkata"));
     resolver =
         new InputResolver(
-            environment, new InputLocator(environment), engine, csvOptions, ReadOptions.DEFAULT);
-    fetcher =
-        new InputFetcher(
             environment,
-            root.resolve("scratch"),
-            name -> {
-              Location location = Location.of(root.resolve(environment.generateUuid() + name));
-              environment
-                  .store()
-                  .putObject(location, resolver.getAttachments().get(name), WriteCondition.NONE);
-              return location;
-            });
+            new InputLocator(environment),
+            engine,
+            new TextSettings(csvOptions, jsonOptions, "Asia/Kolkata"),
+            ReadOptions.DEFAULT);
+    fetcher = new InputFetcher(environment, root.resolve("scratch"));
   }
 
   Path writeParquet(String name, String sql, String... options) throws IOException {

@@ -174,7 +174,7 @@ class WriterMetadataTest extends InputTestBase {
                 fixture.environment,
                 new InputLocator(fixture.environment),
                 fixture.engine,
-                Map.of(),
+                TextSettings.DEFAULT,
                 new ReadOptions(true, name -> false))
             .openInput("t", List.of(Location.of(path)))
             .pinInput(List.of());

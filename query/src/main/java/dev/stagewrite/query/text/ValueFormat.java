@@ -1,18 +1,23 @@
-package dev.stagewrite.query.source.csv;
+package dev.stagewrite.query.text;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.Month;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A way of writing values. The cells of one column of one file share a format. */
-enum CsvFormat {
+public enum ValueFormat {
   BOOLEAN("true|false"),
   POINT(formatNumberPattern("\\.", ","), formatDeclaredPattern("\\.", ",")),
   COMMA(formatNumberPattern(",", "."), formatDeclaredPattern(",", ".")),
@@ -23,6 +28,23 @@ enum CsvFormat {
           + formatTimeSuffix()),
   TIME(formatTimePattern());
 
+  /** The usual placeholders for a missing value, spreadsheet errors, and bare punctuation. */
+  private static final Pattern PLACEHOLDER_PATTERN =
+      Pattern.compile(
+          "(?i)[(<\\[]?(n[/.]?a\\.?|na[nt]|nil|none|null|unknown|missing|blank|tb[acd]|[-+]?inf(inity)?)[)>\\]]?|\\\\N|#[A-Z/0]+[!?A]|[^\\p{L}\\d]*");
+
+  /** Numbers, dates and times in any format, but no code with a leading zero or a plus sign. */
+  private static final Pattern VALUE_PATTERN =
+      Pattern.compile(
+          "[-−(\\p{Sc}\\h]*(?!0\\d+$)(\\d*|\\d{1,3}([.,]\\d{2,3}){0,12}[.,]\\d{3})([.,]\\d+)?[-)%\\p{Sc}\\h]*"
+              + "|(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}|[0-3]\\d\\.[01]\\d\\.\\d\\d)([ T]\\d.*)?");
+
+  /** Matches numbers, codes, dates, times and booleans. */
+  private static final Pattern NON_WORD_PATTERN =
+      Pattern.compile("(?i)[-+−(]?[0-9][-+0-9.,/: TZE)]*|true|false");
+
+  private static final Pattern DOTTED_CODE_PATTERN = Pattern.compile("\\d{1,3}(\\.\\d{3}){2,12}");
+  private static final Pattern UTC_PATTERN = Pattern.compile("(?i)Z|UTC");
   private static final Pattern UNUSED_NUMBER_CHARACTER = Pattern.compile("[^-+0-9eE.]");
   private static final Pattern SCALED_ZERO_PATTERN = Pattern.compile("0E-([7-9]|[123]\\d)");
 
@@ -34,7 +56,7 @@ enum CsvFormat {
   private static final int FIRST_STANDARD_OFFSET_YEAR = 1900;
 
   /** Holds any double in plain notation, and bounds the cost of parsing a number. */
-  private static final int MAXIMUM_VALUE_LENGTH = 1100;
+  static final int MAXIMUM_VALUE_LENGTH = 1100;
 
   private static final int LAST_TWO_DIGIT_YEAR = 68;
 
@@ -44,17 +66,17 @@ enum CsvFormat {
   private final Pattern declaredPattern;
 
   /** A value as {@code text} that DuckDB casts to {@code type}. */
-  record Value(String type, String text) {
-    boolean isNumber() {
+  public record Value(String type, String text) {
+    public boolean isNumber() {
       return type.equals("DECIMAL") || type.equals("DOUBLE");
     }
   }
 
-  CsvFormat(String regex) {
+  ValueFormat(String regex) {
     this(regex, regex);
   }
 
-  CsvFormat(String regex, String declaredRegex) {
+  ValueFormat(String regex, String declaredRegex) {
     pattern = Pattern.compile(regex, Pattern.CASE_INSENSITIVE);
     declaredPattern = Pattern.compile(declaredRegex, Pattern.CASE_INSENSITIVE);
   }
@@ -85,8 +107,60 @@ enum CsvFormat {
     return "(?<hour>\\d\\d?):(?<minute>\\d\\d)(?<seconds>:[0-5]\\d(\\.\\d{1,9})?)?(\\h?(?<half>[AP])M)?";
   }
 
+  /** Returns the formats that the options {@code decimal} and {@code date-order} leave. */
+  public static Set<ValueFormat> listAllowedFormats(TextOptions options) {
+    Set<ValueFormat> formats = EnumSet.allOf(ValueFormat.class);
+    Map.of("decimal", List.of(POINT, COMMA), "date-order", List.of(DMY, MDY))
+        .forEach(
+            (key, alternatives) ->
+                options
+                    .findValue(key)
+                    .ifPresent(
+                        value ->
+                            formats.removeIf(
+                                format ->
+                                    alternatives.contains(format)
+                                        && !format.name().equalsIgnoreCase(value))));
+    return formats;
+  }
+
+  /** Returns whether {@code text} usually stands for a missing value. */
+  public static boolean isPlaceholder(String text) {
+    return PLACEHOLDER_PATTERN.matcher(text).matches();
+  }
+
+  /** Returns whether {@code text} looks like a number, a date or a time, valid or not. */
+  public static boolean isValue(String text) {
+    return text.length() <= MAXIMUM_VALUE_LENGTH
+        && (VALUE_PATTERN.matcher(text).matches()
+            || Stream.of(values()).anyMatch(format -> format.parseValue(text, false) != null));
+  }
+
+  /** Returns whether {@code text} is neither a value, a numeric code nor a placeholder. */
+  public static boolean isWord(String text) {
+    return !NON_WORD_PATTERN.matcher(text).matches() && !isPlaceholder(text) && !isValue(text);
+  }
+
+  /**
+   * Returns whether {@code text}, such as 192.168.100.101, may be a code or have grouped digits.
+   */
+  public static boolean isDottedCode(String text) {
+    return DOTTED_CODE_PATTERN.matcher(text).matches();
+  }
+
+  /**
+   * Parses a number with a decimal point, a date that starts with its year, or a time; else null.
+   */
+  public static @Nullable Value parseStandardValue(String text) {
+    return Stream.of(POINT, YMD, TIME)
+        .map(format -> format.parseValue(text, true))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns null if {@code text} is not in this format. */
-  @Nullable Value parseValue(String text, boolean hasDeclaredType) {
+  public @Nullable Value parseValue(String text, boolean hasDeclaredType) {
     Matcher match = (hasDeclaredType ? declaredPattern : pattern).matcher(text);
     if (text.length() > MAXIMUM_VALUE_LENGTH || !match.matches()) {
       return null;
@@ -125,7 +199,7 @@ enum CsvFormat {
     if (match.group("hour") == null) {
       return new Value("DATE", date.toString());
     }
-    String zone = Objects.toString(match.group("zone"), "").replaceAll("(?i)Z|UTC", "+00");
+    String zone = UTC_PATTERN.matcher(Objects.toString(match.group("zone"), "")).replaceAll("+00");
     if (!zone.isEmpty()
         && !hasDeclaredType
         && year >= FIRST_STANDARD_OFFSET_YEAR
@@ -137,12 +211,15 @@ enum CsvFormat {
   }
 
   private static int parseMonth(String text) {
+    if (text.length() <= 2) {
+      return Integer.parseInt(text);
+    }
     for (Month month : Month.values()) {
       if (month.name().startsWith(text.toUpperCase(Locale.ROOT))) {
         return month.getValue();
       }
     }
-    return text.length() <= 2 ? Integer.parseInt(text) : 0;
+    return 0;
   }
 
   private static String parseTime(Matcher match) {

@@ -1,6 +1,8 @@
-package dev.stagewrite.query.source.csv;
+package dev.stagewrite.query.text.csv;
 
-import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.text.TextFile;
+import dev.stagewrite.query.text.TextOptions;
+import dev.stagewrite.query.text.ValueFormat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -10,30 +12,30 @@ import java.util.stream.Stream;
 
 /** Finds the delimiter of one file, or refuses a file that two delimiters fit. */
 final class CsvDelimiters {
-  private static final int SAMPLE_LENGTH = 256 << 10;
   private static final Map<String, Character> DELIMITERS_BY_NAME =
       Map.of("comma", ',', "semicolon", ';', "tab", '\t', "pipe", '|');
 
   private CsvDelimiters() {}
 
-  /** Returns the delimiter that {@code options} state, or else the one in the most lines. */
-  static char findDelimiter(String fileName, String text, CsvOptions options) {
-    return options
+  /** Returns the delimiter that the options state, or else the one in the most lines. */
+  static char findDelimiter(TextFile file, String head) {
+    return file.getOptions()
         .findValue("delimiter")
         .map(DELIMITERS_BY_NAME::get)
-        .orElseGet(() -> detectDelimiter(fileName, listSampleLines(text), options));
+        .orElseGet(() -> detectDelimiter(file, listSampleLines(head)));
   }
 
   private static List<String> listSampleLines(String text) {
-    return text.substring(0, Math.min(text.length(), SAMPLE_LENGTH))
-        .replaceAll("\"[^\"]*+\"", "_")
+    return text.replaceAll("\"[^\"]*+\"", "_")
         .lines()
         .filter(line -> !line.isBlank())
-        .limit(CsvFile.SAMPLE_ROW_COUNT)
+        .limit(CsvLayout.SAMPLE_ROW_COUNT)
         .toList();
   }
 
-  private static char detectDelimiter(String fileName, List<String> lines, CsvOptions options) {
+  private static char detectDelimiter(TextFile file, List<String> lines) {
+    TextOptions options = file.getOptions();
+    String fileName = file.getInputFile().location().getName();
     long lineCount =
         DELIMITERS_BY_NAME.values().stream()
             .mapToLong(delimiter -> selectLines(lines, delimiter).count())
@@ -61,11 +63,12 @@ final class CsvDelimiters {
         return delimiter;
       }
     }
-    throw StagewriteException.ofInvalidInput(
-        "its delimiter is ambiguous: each of '%s' occurs in %d lines. Pass %s (or semicolon, tab, pipe)",
-        String.join("', '", candidates.stream().map(String::valueOf).toList()),
-        lineCount,
-        options.formatArgument("delimiter=comma"));
+    throw file.createFailure(
+        "its delimiter is ambiguous: each of '%s' occurs in %d lines. Pass %s (or semicolon, tab, pipe)"
+            .formatted(
+                String.join("', '", candidates.stream().map(String::valueOf).toList()),
+                lineCount,
+                options.formatArgument("delimiter=comma")));
   }
 
   private static Stream<String> selectLines(List<String> lines, char delimiter) {
@@ -75,6 +78,6 @@ final class CsvDelimiters {
   private static boolean hasCommasOnlyInNumbers(String line, char delimiter) {
     return Stream.of(line.split(Pattern.quote(String.valueOf(delimiter))))
         .filter(cell -> cell.contains(","))
-        .allMatch(cell -> CsvFormatDetector.isValue(cell.strip()));
+        .allMatch(cell -> ValueFormat.isValue(cell.strip()));
   }
 }

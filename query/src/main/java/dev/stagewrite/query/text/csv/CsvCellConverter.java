@@ -1,0 +1,184 @@
+package dev.stagewrite.query.text.csv;
+
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.text.PlainValues;
+import dev.stagewrite.query.text.RecordBuffer;
+import dev.stagewrite.query.text.RowBuffer;
+import dev.stagewrite.query.text.TextOptions;
+import dev.stagewrite.query.text.ValueConversions;
+import dev.stagewrite.query.text.ValueFormat;
+import dev.stagewrite.query.text.ValueSample;
+import dev.stagewrite.query.type.SqlType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the cells of one column of one file to its type, exactly or not at all. */
+public final class CsvCellConverter {
+  private static final Pattern DECIMAL_POINT_PATTERN =
+      Pattern.compile("[-+−]?\\d+\\.\\d+([eE].*)?");
+
+  /** Holds the dates of a few years, which take far longer to parse than to look up. */
+  private static final int MAXIMUM_CACHE_SIZE = 1024;
+
+  /** Equals no byte. */
+  private static final int NO_SEPARATOR = Integer.MAX_VALUE;
+
+  private final TextOptions options;
+  private final Column column;
+  private final char delimiter;
+  private final List<ValueFormat> formats;
+  private final String timeZone;
+  private final boolean isDeclared;
+  private final int decimalSeparator;
+  private final Map<String, String> spellingsByText = new HashMap<>();
+
+  /** Takes the {@code formats} that {@link #narrowFormats} leaves. */
+  public CsvCellConverter(
+      TextOptions options,
+      Column column,
+      char delimiter,
+      List<ValueFormat> formats,
+      String timeZone) {
+    this.options = options;
+    this.column = column;
+    this.delimiter = delimiter;
+    this.formats = formats;
+    this.timeZone = timeZone;
+    isDeclared = options.findType(column.name()).isPresent();
+    if (formats.size() > 1) {
+      decimalSeparator = delimiter == ',' ? '.' : NO_SEPARATOR;
+    } else {
+      decimalSeparator = formats.contains(ValueFormat.COMMA) ? ',' : '.';
+    }
+  }
+
+  /** A program that writes decimal commas does not use the comma as its delimiter. */
+  public static boolean hasDecimalPoint(String text, char delimiter) {
+    return delimiter == ',' && DECIMAL_POINT_PATTERN.matcher(text).matches();
+  }
+
+  /** Returns the formats of the column's type in which a file with {@code sample} may be. */
+  public static List<ValueFormat> narrowFormats(
+      TextOptions options, Column column, char delimiter, ValueSample sample) {
+    List<ValueFormat> candidates =
+        switch (column.type().getKind()) {
+          case INTEGER, BIGINT, DECIMAL, DOUBLE -> List.of(ValueFormat.POINT, ValueFormat.COMMA);
+          case DATE, TIMESTAMP, TIMESTAMPTZ ->
+              List.of(ValueFormat.YMD, ValueFormat.DMY, ValueFormat.MDY);
+          case TIME -> List.of(ValueFormat.TIME);
+          default -> List.of();
+        };
+    List<ValueFormat> formats =
+        candidates.stream().filter(ValueFormat.listAllowedFormats(options)::contains).toList();
+    boolean isDeclared = options.findType(column.name()).isPresent();
+    for (ValueSample.Example example : sample.listExamples()) {
+      String text = example.getText();
+      if (formats.size() > 1
+          && (isDeclared || delimiter != ',' || !ValueFormat.isDottedCode(text))) {
+        List<ValueFormat> matching =
+            formats.stream().filter(format -> format.parseValue(text, isDeclared) != null).toList();
+        formats = matching.isEmpty() ? formats : matching;
+      }
+    }
+    return formats;
+  }
+
+  /** Appends a cell that is not NULL. Returns false if it does not fit. */
+  boolean appendCell(CsvRecord record, int cell, RowBuffer output) {
+    byte[] bytes = record.getBytes();
+    int start = record.getStart(cell);
+    int end = record.getEnd(cell);
+    if (column.type().getKind() == SqlType.Kind.VARCHAR) {
+      output.appendText(bytes, start, end);
+    } else if (PlainValues.isPlain(column.type(), bytes, start, end, decimalSeparator)) {
+      output.appendValue(bytes, start, end);
+      if (decimalSeparator == ',') {
+        output.replaceDecimalComma(end - start);
+      }
+    } else {
+      String spelling = convertText(record.getCell(cell));
+      if (spelling == null) {
+        return false;
+      }
+      output.appendText(spelling);
+    }
+    return true;
+  }
+
+  /**
+   * Returns the spelling that DuckDB casts to the column's type, or null if there is no one such.
+   */
+  public @Nullable String convertText(String text) {
+    if (column.type().getKind() == SqlType.Kind.VARCHAR) {
+      return text;
+    }
+    String spelling = spellingsByText.get(text);
+    if (spelling == null) {
+      List<ValueFormat.Value> readings = listReadings(text);
+      if (readings.size() == 1 || (readings.isEmpty() && isDeclared)) {
+        spelling =
+            ValueConversions.convertValue(
+                text, readings.isEmpty() ? null : readings.get(0), column.type(), timeZone);
+      }
+      if (spellingsByText.size() == MAXIMUM_CACHE_SIZE) {
+        spellingsByText.clear();
+      }
+      if (spelling != null) {
+        spellingsByText.put(text, spelling);
+      }
+    }
+    return spelling;
+  }
+
+  private List<ValueFormat.Value> listReadings(String text) {
+    if (formats.size() > 1 && !isDeclared && ValueFormat.isDottedCode(text)) {
+      return List.of();
+    }
+    List<ValueFormat.Value> readings = new ArrayList<>(1);
+    for (ValueFormat format : formats) {
+      ValueFormat.Value value = format.parseValue(text, isDeclared);
+      if (value != null
+          && (readings.isEmpty()
+              || !(readings.contains(value) || hasDecimalPoint(text, delimiter)))) {
+        readings.add(value);
+      }
+    }
+    return readings;
+  }
+
+  /** Describes why {@link #convertText} rejects {@code text}, with the option that accepts it. */
+  public String describeProblem(String text) {
+    List<ValueFormat.Value> readings = listReadings(text);
+    if (readings.size() > 1) {
+      return "column '%s' is ambiguous: %s"
+          .formatted(column.name(), describeReadings(options, text, readings.get(0).isNumber()));
+    }
+    ValueFormat.Value value = readings.isEmpty() ? null : readings.get(0);
+    if (formats.isEmpty()) {
+      value = ValueFormat.parseStandardValue(text);
+    }
+    String problem = ValueConversions.describeMismatch(options, column, text, value);
+    if (ValueFormat.isPlaceholder(text)) {
+      return problem
+          + ". If the value is missing, pass "
+          + options.formatArgument("null=" + RecordBuffer.abbreviateText(text));
+    }
+    return value == null && ValueFormat.isValue(text)
+        ? problem
+            + ". The value is invalid, has a symbol, or differs in format from others in its file"
+        : problem;
+  }
+
+  /** Describes a number or a date that has two readings, with the option that chooses one. */
+  public static String describeReadings(TextOptions options, String text, boolean isNumber) {
+    return isNumber
+        ? "the separator of '%s' may mark thousands or decimals. Pass %s (or comma)"
+            .formatted(text, options.formatArgument("decimal=point"))
+        : "the day or the month of '%s' may come first. Save it as YYYY-MM-DD, or pass %s (or mdy)"
+            .formatted(text, options.formatArgument("date-order=dmy"));
+  }
+}
