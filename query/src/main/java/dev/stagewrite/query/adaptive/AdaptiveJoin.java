@@ -158,6 +158,7 @@ record AdaptiveJoin(
         probe.reproducibility() == Reproducibility.SAME_ORDER
             || probe.reproducibility() == join.reproducibility();
     return new StagePlan(
+        join.kind(),
         prefix + join.sql() + "\n)",
         join.description(),
         List.copyOf(sources),

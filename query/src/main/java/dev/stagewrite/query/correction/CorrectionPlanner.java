@@ -320,16 +320,8 @@ public final class CorrectionPlanner {
     plans.replaceAll(
         stage ->
             stage.sink() instanceof TableSink
-                ? new StagePlan(
-                    condition.formatCheckedQuery(stage.sql(), resultColumns, tableColumns),
-                    stage.description(),
-                    stage.sources(),
-                    stage.sink(),
-                    stage.estimatedInputBytes(),
-                    stage.estimatedOutputBytes(),
-                    stage.reproducibility(),
-                    stage.isOrderSensitive(),
-                    stage.hints())
+                ? stage.withSql(
+                    condition.formatCheckedQuery(stage.sql(), resultColumns, tableColumns))
                 : stage);
   }
 

@@ -6,6 +6,7 @@ import dev.stagewrite.query.engine.MemoryPool;
 import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
+import dev.stagewrite.query.plan.RowOrdinals;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -170,6 +171,15 @@ final class BatchComputation implements AutoCloseable {
         .forEach(scan -> Pass.checkTiling(scan.range(), passCount));
     for (int pass = 0; pass < passCount; pass++) {
       BatchQuery query = new BatchQuery(engine, pass, passCount);
+      if (!stage.kind().mayNameUnreadColumns()) {
+        query.omitUnreadColumns();
+      }
+      RowOrdinals.findSetupStatement(stage, task.batchIndex(), pass)
+          .ifPresent(
+              statement -> {
+                engine.getEngine().execute(statement);
+                query.addSignature(statement);
+              });
       query.runWithViews(orderedSources, () -> sink.addRows(query, keyFilter));
     }
     sink.finishOutput(

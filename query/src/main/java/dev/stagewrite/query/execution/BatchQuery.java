@@ -1,6 +1,8 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
+import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.sink.ResultStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +20,7 @@ final class BatchQuery {
   private @Nullable String enumType;
   private @Nullable DirectView directView;
   private int exchangeCount;
+  private boolean hasUnreadColumns = true;
 
   BatchQuery(BatchEngine engine, int pass, int passCount) {
     this.pass = new Pass(pass, passCount);
@@ -45,6 +48,24 @@ final class BatchQuery {
 
   void addView(String name, String sql) {
     views.put(name, sql);
+  }
+
+  /** Restricts the views of scans to the columns that they read. */
+  void omitUnreadColumns() {
+    hasUnreadColumns = false;
+  }
+
+  /**
+   * Returns {@code input} with the columns of the view of {@code scan}. Beside a recursive CTE,
+   * DuckDB evaluates even the unused columns of a view, and the placeholder of an unread one fails.
+   */
+  PinnedInput selectViewColumns(PinnedInput input, ScanSource scan) {
+    return hasUnreadColumns
+        ? input
+        : input.withColumns(
+            input.columns().stream()
+                .filter(column -> scan.columns().contains(column.name()))
+                .toList());
   }
 
   void setDirectView(DirectView view) {

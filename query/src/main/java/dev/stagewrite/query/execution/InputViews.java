@@ -44,7 +44,7 @@ final class InputViews {
       Collection<String> columnsRead,
       Set<String> copiedColumns,
       String rowsSql) {
-    StringJoiner columns = new StringJoiner(", ");
+    StringJoiner columns = new StringJoiner(", ").setEmptyValue("true AS _unused");
     for (Column column : input.columns()) {
       String name = Sql.quoteIdentifier(column.name());
       if (copiedColumns.contains(column.name())) {

@@ -123,7 +123,7 @@ final class SplitScan implements BatchSource {
     query.addView(
         source.viewName(),
         InputViews.formatSelect(
-            input,
+            query.selectViewColumns(input, source),
             source.columns(),
             skippedColumns,
             keyRange == null

@@ -65,7 +65,10 @@ final class WholeScan implements BatchSource {
   public void runWithView(BatchQuery query, Runnable statements) {
     query.addView(
         source.viewName(),
-        InputViews.formatSelect(input, source.columns(), formatRows(query.getEnumType())));
+        InputViews.formatSelect(
+            query.selectViewColumns(input, source),
+            source.columns(),
+            formatRows(query.getEnumType())));
     statements.run();
   }
 

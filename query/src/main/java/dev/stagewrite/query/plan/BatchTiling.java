@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * cancel everywhere but at the domain's bounds, so the check needs no sorting.
  */
 public final class BatchTiling {
-  /** The description of the only query stage that reads a part of its input by design. */
-  public static final String SAMPLE_DESCRIPTION = "sample the sort keys";
 
   private BatchTiling() {}
 
@@ -42,7 +40,7 @@ public final class BatchTiling {
 
   /** Checks the key ranges and file parts of a stage, which it reads once and does not retain. */
   public static void checkScans(StagePlan stage, Stream<BatchDescription> batches) {
-    if (stage.description().equals(SAMPLE_DESCRIPTION)) {
+    if (stage.kind() == StageKind.SAMPLE) {
       return;
     }
     Map<Object, Integer> counts = new HashMap<>();

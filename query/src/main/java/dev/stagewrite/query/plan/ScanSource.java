@@ -10,8 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * A scan of an input. Its view has all columns of the input; those outside {@code columns} are
- * NULL.
+ * A scan of an input. Its view has {@code columns}. If {@link StageKind#mayNameUnreadColumns}, it
+ * also has the other columns of the input, which fail when they are evaluated.
  *
  * @param mode WHOLE or SPLIT
  * @param filters a conjunction by which rows may be skipped; the stage's SQL still applies it

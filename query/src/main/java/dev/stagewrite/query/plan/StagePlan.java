@@ -1,6 +1,8 @@
 package dev.stagewrite.query.plan;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * One query stage. Each of its batches runs {@code sql} over its share of the sources, and the
@@ -19,6 +21,7 @@ import java.util.List;
  *     on one thread
  */
 public record StagePlan(
+    StageKind kind,
     String sql,
     String description,
     List<StageSource> sources,
@@ -31,6 +34,36 @@ public record StagePlan(
 
   /** The most stored bytes of a WHOLE source. */
   public static final long WHOLE_SOURCE_LIMIT_BYTES = 8_000_000_000L;
+
+  /** Gives the kind CUSTOM to a stage of format version 2, which has no {@code kind}. */
+  @JsonCreator
+  public StagePlan {
+    kind = Objects.requireNonNullElse(kind, StageKind.CUSTOM);
+  }
+
+  /** Creates a stage of the kind CUSTOM. */
+  public StagePlan(
+      String sql,
+      String description,
+      List<StageSource> sources,
+      StageSink sink,
+      long estimatedInputBytes,
+      long estimatedOutputBytes,
+      Reproducibility reproducibility,
+      boolean isOrderSensitive,
+      StageHints hints) {
+    this(
+        StageKind.CUSTOM,
+        sql,
+        description,
+        sources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints);
+  }
 
   /** Returns the sources that read an input. */
   public List<ScanSource> listScans() {
@@ -56,6 +89,7 @@ public record StagePlan(
   /** Returns the same stage with another sink. */
   public StagePlan withSink(StageSink otherSink) {
     return new StagePlan(
+        kind,
         sql,
         description,
         sources,
@@ -70,9 +104,25 @@ public record StagePlan(
   /** Returns the same stage with other sources. */
   public StagePlan withSources(List<StageSource> otherSources) {
     return new StagePlan(
+        kind,
         sql,
         description,
         otherSources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints);
+  }
+
+  /** Returns the same stage with other SQL. */
+  public StagePlan withSql(String otherSql) {
+    return new StagePlan(
+        kind,
+        otherSql,
+        description,
+        sources,
         sink,
         estimatedInputBytes,
         estimatedOutputBytes,

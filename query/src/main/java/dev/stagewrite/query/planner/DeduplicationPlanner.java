@@ -21,7 +21,6 @@ import dev.stagewrite.query.relation.JoinType;
 import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.Relation;
-import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -326,18 +324,9 @@ final class DeduplicationPlanner {
     return scans
         .withRoot(root)
         .fixDivision(
-            source -> {
-              Set<String> names = new TreeSet<>();
-              root.streamOperators()
-                  .forEach(
-                      operator -> {
-                        if (operator instanceof Scan scan
-                            && scan.sourceName().equals(source.viewName())) {
-                          names.addAll(scan.sourceColumns().values());
-                        }
-                      });
-              return ((Source.InputScan) source).withColumns(names);
-            });
+            source ->
+                ((Source.InputScan) source)
+                    .withColumns(ColumnPruner.listScannedColumns(root, source.viewName())));
   }
 
   private static Operator filterRows(Operator rows, String template, String column) {

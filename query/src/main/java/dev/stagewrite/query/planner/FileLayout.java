@@ -1,9 +1,13 @@
 package dev.stagewrite.query.planner;
 
 import dev.stagewrite.query.engine.BucketFunctions;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.relation.SortKey;
+import dev.stagewrite.query.type.SqlType;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.NullOrder;
 import org.apache.iceberg.PartitionField;
@@ -17,13 +21,52 @@ import org.apache.iceberg.types.Types;
 /**
  * How a job's rows are to be arranged in files. Each {@code columnSql} maps the name of a table
  * column to its SQL.
+ *
+ * @param untypedFieldIds the table's fields for which the result has an untyped NULL
  */
-record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBytes) {
+record FileLayout(
+    PartitionSpec spec,
+    SortOrder sortOrder,
+    long targetFileSizeBytes,
+    Set<Integer> untypedFieldIds) {
   /** Each column of an open file takes over 1 KiB of heap, however few rows it has. */
   private static final int MAXIMUM_OPEN_COLUMN_COUNT = 100_000;
 
   /** The number of partitions assumed for a batch, unless the transforms allow fewer. */
   private static final int ASSUMED_PARTITION_COUNT = 2_000;
+
+  /** The key of a field with one partition. An integer literal would be a position in ORDER BY. */
+  private static final String CONSTANT_KEY = "CAST(NULL AS INTEGER)";
+
+  FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBytes) {
+    this(spec, sortOrder, targetFileSizeBytes, Set.of());
+  }
+
+  /** Returns this layout for a result with {@code columns}. */
+  FileLayout withResultColumns(List<Column> columns) {
+    Set<Integer> fieldIds = new HashSet<>();
+    columns.forEach(
+        column ->
+            addUntypedFields(spec.schema().asStruct(), column.name(), column.type(), fieldIds));
+    return new FileLayout(spec, sortOrder, targetFileSizeBytes, fieldIds);
+  }
+
+  private static void addUntypedFields(
+      Types.StructType parent, String name, SqlType type, Set<Integer> fieldIds) {
+    Types.NestedField field = parent.caseInsensitiveField(name);
+    if (field == null) {
+      return;
+    }
+    if (type.getKind() == SqlType.Kind.NULL) {
+      fieldIds.addAll(TypeUtil.indexById(Types.StructType.of(field)).keySet());
+    } else if (field.type().isStructType()) {
+      type.getChildren()
+          .forEach(
+              child ->
+                  addUntypedFields(
+                      field.type().asStructType(), child.name(), child.type(), fieldIds));
+    }
+  }
 
   static boolean isBucket(PartitionField field) {
     return field.transform().toString().startsWith("bucket");
@@ -69,6 +112,9 @@ record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBy
 
   /** Returns an expression that is equal in exactly the rows with one value of {@code field}. */
   String formatPartitionKey(PartitionField field, UnaryOperator<String> columnSql) {
+    if (untypedFieldIds.contains(field.sourceId())) {
+      return CONSTANT_KEY;
+    }
     Type type = spec.schema().findType(field.sourceId());
     // The value may be an ENUM, whose indexes differ between batches.
     String value =
@@ -81,7 +127,7 @@ record FileLayout(PartitionSpec spec, SortOrder sortOrder, long targetFileSizeBy
               .formatted(transform[0], BucketFunctions.formatEpochMicros(value));
       case "bucket" -> BucketFunctions.formatBucket(value, type, Integer.parseInt(transform[1]));
       case "truncate" -> formatTruncation(value, type, Integer.parseInt(transform[1]));
-      case "void" -> "0";
+      case "void" -> CONSTANT_KEY;
       default -> value;
     };
   }

@@ -14,6 +14,7 @@ import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StageKind;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSource;
 import dev.stagewrite.query.plan.TableSink;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the graph of query stages for one bound query. */
 final class GraphPlanner {
-  /** The start of the description of a stage that runs the user's SQL unchanged. */
-  static final String UNDIVIDED_PREFIX = "the whole query, which cannot be divided: ";
 
   private final PlanningContext context;
   private final PlannerSettings settings;
@@ -47,11 +46,12 @@ final class GraphPlanner {
    * Returns the graph. Unless the job is adaptive, it has at most one barrier where that is
    * possible.
    */
-  PlannedGraph planGraph(FileLayout layout) {
+  PlannedGraph planGraph(FileLayout tableLayout) {
     boolean isAdaptive = settings.isAdaptive();
     String sql = context.statement().sql();
 
     List<Column> columns = context.engine().describeQuery(sql);
+    FileLayout layout = tableLayout.withResultColumns(columns);
     String reason;
     try (QueryNormalizer normalizer =
         new QueryNormalizer(context.engine(), context.inputs().values(), sql)) {
@@ -232,9 +232,10 @@ final class GraphPlanner {
             .toList();
     StagePlan stage =
         new StagePlan(
+            StageKind.UNDIVIDED,
             InputOrderGuard.rewriteSql(
                 context.engine(), context.statement().sql(), Map.of(), /* inlinesCtes= */ true),
-            UNDIVIDED_PREFIX + reason,
+            "the whole query, which cannot be divided: " + reason,
             sources,
             new TableSink(),
             sumInputBytes(),

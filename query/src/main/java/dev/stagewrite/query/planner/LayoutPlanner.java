@@ -12,6 +12,7 @@ import dev.stagewrite.query.plan.RowOrder;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StageKind;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSink;
 import dev.stagewrite.query.plan.StageSource;
@@ -233,6 +234,7 @@ final class LayoutPlanner {
     boolean hasOrderBy = isSorted && sourceOrder == null;
     stages.add(
         new StagePlan(
+            StageKind.OPERATORS,
             formatResult(ROWS_VIEW, hasOrderBy ? order : List.of()),
             isSorted ? "sort and write the rows" : "write the rows in full files",
             List.of(
@@ -250,6 +252,7 @@ final class LayoutPlanner {
   private StagePlan changeLastStage(
       String sql, List<StageSource> sources, StageSink sink, Reproducibility reproducibility) {
     return new StagePlan(
+        lastStage.kind(),
         sql,
         lastStage.description(),
         sources,

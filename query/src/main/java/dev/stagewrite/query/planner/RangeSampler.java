@@ -1,7 +1,6 @@
 package dev.stagewrite.query.planner;
 
 import dev.stagewrite.query.plan.BatchDescription;
-import dev.stagewrite.query.plan.BatchTiling;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
@@ -9,10 +8,11 @@ import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StageKind;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSource;
+import dev.stagewrite.query.relation.ColumnPruner;
 import dev.stagewrite.query.relation.Relation;
-import dev.stagewrite.query.relation.Scan;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -60,8 +60,9 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
                 keyRows.formatTable(),
                 formatRowFilter());
     return new StagePlan(
+        StageKind.SAMPLE,
         sql,
-        BatchTiling.SAMPLE_DESCRIPTION,
+        "sample the sort keys",
         stage.sources().stream().map(source -> pruneSource(source, keyRows.relation())).toList(),
         new ExchangeSink(
             List.of(SORT_KEY, new ExchangeColumn("weight", "CAST(NULL AS DOUBLE)")), List.of()),
@@ -89,16 +90,7 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
     if (relation == null || !(source instanceof ScanSource scan) || scan.mode() == ReadMode.WHOLE) {
       return source;
     }
-    Set<String> columns = new TreeSet<>();
-    relation
-        .operator()
-        .streamOperators()
-        .forEach(
-            operator -> {
-              if (operator instanceof Scan read && read.sourceName().equals(scan.viewName())) {
-                columns.addAll(read.sourceColumns().values());
-              }
-            });
+    Set<String> columns = ColumnPruner.listScannedColumns(relation.operator(), scan.viewName());
     batches.stream()
         .flatMap(batch -> Stream.ofNullable(batch.splits().get(scan.viewName())))
         .flatMap(split -> Stream.ofNullable(split.keyRange()))
@@ -128,6 +120,7 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
         """
             .formatted(MAXIMUM_QUANTILE_COUNT, SAMPLED_KEYS_PER_QUANTILE);
     return new StagePlan(
+        StageKind.OPERATORS,
         sql,
         "choose the ranges of the sort keys",
         List.of(new ExchangeSource("sampled_keys", firstStageIndex, ReadMode.WHOLE)),

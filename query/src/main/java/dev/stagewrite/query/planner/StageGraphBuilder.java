@@ -17,6 +17,7 @@ import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StageHints;
+import dev.stagewrite.query.plan.StageKind;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSink;
 import dev.stagewrite.query.plan.StageSource;
@@ -231,6 +232,7 @@ final class StageGraphBuilder {
     batches.add(stageBatches);
     stages.add(
         new StagePlan(
+            StageKind.OPERATORS,
             rewriteForUtc(subplan, sql),
             StageDescriptions.describeStage(subplan),
             new JoinFilterPlanner(

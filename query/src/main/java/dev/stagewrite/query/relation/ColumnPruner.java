@@ -1,11 +1,16 @@
 package dev.stagewrite.query.relation;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -35,6 +40,9 @@ public final class ColumnPruner {
     if (operator instanceof SetOperation operation) {
       return pruneSetOperation(operation, outputs);
     }
+    if (operator instanceof With with) {
+      return pruneWith(with, outputs);
+    }
     if (operator instanceof OpaqueQuery opaque) {
       Map<String, Relation> tables = new LinkedHashMap<>(opaque.tables());
       tables.replaceAll((name, table) -> pruneRelation(table));
@@ -49,6 +57,34 @@ public final class ColumnPruner {
     return pruned instanceof Distinct distinct && distinct.keys().containsAll(pruned.listColumns())
         ? Aggregate.removeDuplicates(distinct.input())
         : pruned;
+  }
+
+  /** A definition keeps the columns that the body or a later definition scans. */
+  private static With pruneWith(With with, Set<String> outputs) {
+    Operator body = pruneColumns(with.body(), outputs);
+    Map<String, Operator> definitions = new LinkedHashMap<>(with.definitions());
+    List<String> names = new ArrayList<>(definitions.keySet());
+    Collections.reverse(names);
+    List<Operator> readers = new ArrayList<>(List.of(body));
+    for (String name : names) {
+      Set<String> columns = new HashSet<>();
+      readers.forEach(reader -> columns.addAll(listScannedColumns(reader, name)));
+      Operator definition = pruneColumns(requireNonNull(definitions.get(name)), columns);
+      definitions.put(name, definition);
+      readers.add(definition);
+    }
+    return new With(definitions, body);
+  }
+
+  /** Returns the sorted columns of {@code sourceName} that the scans below {@code root} read. */
+  public static Set<String> listScannedColumns(Operator root, String sourceName) {
+    Set<String> columns = new TreeSet<>();
+    for (Operator operator : root.streamOperators().toList()) {
+      if (operator instanceof Scan scan && scan.sourceName().equals(sourceName)) {
+        columns.addAll(scan.sourceColumns().values());
+      }
+    }
+    return columns;
   }
 
   private static Project narrowProject(Project project, Set<String> outputs) {

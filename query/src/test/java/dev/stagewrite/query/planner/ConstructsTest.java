@@ -3,10 +3,12 @@ package dev.stagewrite.query.planner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.QueryRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -16,6 +18,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each construct of the dialect gives the single-machine result, with any join method. */
 class ConstructsTest {
+  /** A sorted result of more than a quarter of this size is sampled and divided into ranges. */
+  private static final long SMALL_FILE_BYTES = 4_000;
+
   private static QueryFixture fixture;
 
   @BeforeAll
@@ -58,5 +63,39 @@ class ConstructsTest {
   @MethodSource("listQueries")
   void givesTheSingleMachineResult(String sql) {
     fixture.compareAllMethods(sql, 1);
+  }
+
+  /**
+   * Only the sample of a sort changes the operators, so every query runs with that layout. It runs
+   * with one of the others, or with all of them under {@code -DallLayouts=true}.
+   */
+  @ParameterizedTest
+  @MethodSource("listQueries")
+  void givesTheSameRowsInEveryLayout(String querySql) {
+    String sql =
+        "SELECT hash(#1)::VARCHAR AS layout_key, * FROM (" + querySql.replaceFirst(";$", "") + ")";
+    fixture.runAndCompare(
+        fixture
+            .createRequest(sql)
+            .withSortBy("layout_key")
+            .withTargetFileSizeBytes(SMALL_FILE_BYTES),
+        1);
+    List<QueryRequest> requests =
+        List.of(
+            fixture
+                .createRequest(sql + " ORDER BY 1")
+                .withTargetFileSizeBytes(SMALL_FILE_BYTES)
+                .withBroadcastLimitBytes(0L),
+            fixture.createRequest(sql).withPartitionBy(List.of("bucket(2, layout_key)")),
+            fixture
+                .createRequest(sql)
+                .withPartitionBy(List.of("bucket(2, layout_key)"))
+                .withSortBy("layout_key"));
+    for (QueryRequest request :
+        Boolean.getBoolean("allLayouts")
+            ? requests
+            : List.of(requests.get(Math.floorMod(sql.hashCode(), requests.size())))) {
+      QueryFixture.assertDivided(fixture.runAndCompare(request, 1));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.StageKind;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -102,8 +103,7 @@ class InputOrderTest extends QueryTestBase {
             """
                 .formatted(THREE_BRANCHES));
     Job job = runJob(request.withAdaptive(false), EXPECTED_BRANCHES);
-    assertThat(QueryPlan.of(job).stages().get(0).description())
-        .startsWith(GraphPlanner.UNDIVIDED_PREFIX);
+    assertThat(QueryPlan.of(job).stages().get(0).kind()).isEqualTo(StageKind.UNDIVIDED);
   }
 
   @ParameterizedTest

@@ -24,6 +24,7 @@ import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.Session;
+import dev.stagewrite.query.plan.StageKind;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.BitSet;
 import java.util.List;
@@ -80,8 +81,7 @@ class InputSizeTest extends QueryTestBase {
     assertThat(stages).anyMatch(stage -> !stage.listScans().isEmpty());
     for (int index = 0; index < stages.size(); index++) {
       for (ScanSource scan : stages.get(index).listScans()) {
-        if (scan.mode() == ReadMode.SPLIT
-            && !stages.get(index).description().equals(BatchTiling.SAMPLE_DESCRIPTION)) {
+        if (scan.mode() == ReadMode.SPLIT && stages.get(index).kind() != StageKind.SAMPLE) {
           assertReadOnce(input, scan, definition.stages().get(index));
         }
       }

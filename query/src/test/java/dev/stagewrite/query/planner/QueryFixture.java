@@ -16,6 +16,7 @@ import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.execution.JobRunner;
 import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.StageKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -151,7 +152,7 @@ final class QueryFixture implements AutoCloseable {
 
   /** Asserts that the planner had rules for the query. */
   static void assertDivided(QueryPlan plan) {
-    assertThat(plan.stages().get(0).description()).doesNotStartWith(GraphPlanner.UNDIVIDED_PREFIX);
+    assertThat(plan.stages().get(0).kind()).isNotEqualTo(StageKind.UNDIVIDED);
   }
 
   /** Stores the rows of {@code sql} as expected_rows, and those of the table as actual_rows. */
