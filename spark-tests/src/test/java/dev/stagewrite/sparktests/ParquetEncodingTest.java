@@ -6,8 +6,17 @@ import static dev.stagewrite.sparktests.TestSessions.readMetadataTable;
 import static dev.stagewrite.sparktests.TestSessions.readTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.job.ParquetChecksums;
+import java.io.ByteArrayInputStream;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -119,6 +128,39 @@ final class ParquetEncodingTest {
             "overwrite")
         .save(table.toString());
     assertThat(readTable(spark, table).where("wide > 5 AND single > 5F").count()).isEqualTo(1);
+  }
+
+  @Test
+  void writesAChecksumOfEveryPageEveryChunkAndTheFooter() throws Exception {
+    createWriter(spark.range(0, 30_000, 1, 1).selectExpr("id", "id % 3 AS key"), "overwrite")
+        .save(table.toString());
+    String path = readMetadataTable(spark, table, "files").select("file_path").first().getString(0);
+    byte[] file = Files.readAllBytes(Path.of(URI.create(path)));
+    ByteBuffer bytes = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
+    int footerOffset = file.length - 8 - bytes.getInt(file.length - 8);
+    assertThat(
+            ParquetChecksums.verifyFooter(
+                    bytes.slice(footerOffset, file.length - footerOffset),
+                    footerOffset,
+                    (offset, length) -> bytes.slice(offset.intValue(), length))
+                .orElseThrow())
+        .hasSize(2);
+    long rowGroupSizeBytes =
+        Util.readFileMetaData(new ByteArrayInputStream(file, footerOffset, file.length))
+            .getRow_groups()
+            .get(0)
+            .getTotal_compressed_size();
+    ByteArrayInputStream pages = new ByteArrayInputStream(file, 4, (int) rowGroupSizeBytes);
+    int pageCount = 0;
+    for (; pages.available() > 0; pageCount++) {
+      PageHeader header = Util.readPageHeader(pages);
+      CRC32 expected = new CRC32();
+      expected.update(pages.readNBytes(header.getCompressed_page_size()));
+      assertThat(header.getCrc()).isEqualTo((int) expected.getValue());
+    }
+    // Two data pages for each column, and the dictionary of the key.
+    assertThat(pageCount).isEqualTo(5);
+    TestSessions.runCommand(table, "query", "--sql=SELECT sum(id + key) FROM t");
   }
 
   private static Row computeChecksum(Dataset<Row> rows) {

@@ -2,6 +2,7 @@ package dev.stagewrite.spark.parquet;
 
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.core.job.ParquetChecksums;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.storage.Payload;
 import java.io.Closeable;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class ParquetOutput implements Closeable {
   private static final int ROW_GROUP_SIZE_BYTES = 128 * 1024 * 1024;
   private static final int SIZE_CHECK_INTERVAL_ROWS = 128;
-  private static final ParquetProperties PROPERTIES = ParquetProperties.builder().build();
+  private static final ParquetProperties PROPERTIES =
+      ParquetProperties.builder().withPageWriteChecksumEnabled(true).build();
 
   private final Path path;
   private final Schema schema;
@@ -52,7 +54,8 @@ public final class ParquetOutput implements Closeable {
             compressor,
             messageType,
             PROPERTIES.getAllocator(),
-            PROPERTIES.getColumnIndexTruncateLength());
+            PROPERTIES.getColumnIndexTruncateLength(),
+            PROPERTIES.getPageWriteChecksumEnabled());
     private final ColumnChunkWriter[] columns =
         messageType.getColumns().stream()
             .map(column -> new ColumnChunkWriter(column, pages.getPageWriter(column), PROPERTIES))
@@ -129,7 +132,7 @@ public final class ParquetOutput implements Closeable {
   public StagedFile upload(Attempt attempt, List<@Nullable ByteBuffer> partitionValues)
       throws IOException {
     FileMetrics metrics = finishFile(partitionValues);
-    return attempt.writeFile(Payload.ofFile(path), metrics);
+    return attempt.writeFile(ParquetChecksums.addChecksums(Payload.ofFile(path)), metrics);
   }
 
   private FileMetrics finishFile(List<@Nullable ByteBuffer> partitionValues) throws IOException {
