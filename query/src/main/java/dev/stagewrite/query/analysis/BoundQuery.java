@@ -2,7 +2,6 @@ package dev.stagewrite.query.analysis;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -21,23 +21,34 @@ public final class BoundQuery {
   private final Engine engine;
   private final SelectStatement statement;
   private final Map<String, List<Column>> scannedInputs = new TreeMap<>();
-  private final JsonNode plan;
+  private final AnalysisContext context;
 
   /** Creates the empty tables in {@code engine}, where they stay, and binds the statement. */
   public BoundQuery(Engine engine, SelectStatement statement, Map<String, List<Column>> inputs) {
-    this.engine = engine;
-    this.statement = statement;
+    this(engine, statement, inputs, UnaryOperator.identity());
+  }
 
+  /** Creates the empty tables in {@code engine}, and binds the result of {@code rewriter}. */
+  public BoundQuery(
+      Engine engine,
+      SelectStatement original,
+      Map<String, List<Column>> inputs,
+      UnaryOperator<AnalysisContext> rewriter) {
+    this.engine = engine;
     inputs.forEach(this::createTable);
-    plan = PlanJson.requireSuccess(bindStatement()).path("plans").path(0);
-    for (JsonNode node : PlanJson.listObjects(plan)) {
-      String tableName = PlanJson.getTableName(node);
-      if (inputs.containsKey(tableName)) {
-        scannedInputs.put(tableName, inputs.get(tableName));
+    context = rewriter.apply(original.toContext(engine, inputs));
+    statement = original.withSql(context.getSql());
+    BoundPlan plan = context.getPlan();
+    plan.requireValid();
+    for (BoundOperator.TableScan scan : plan.listScans()) {
+      List<Column> columns = inputs.get(scan.tableName());
+      if (columns == null) {
+        FunctionRules.checkTableFunction(scan.functionName());
       } else {
-        checkCall(node);
+        scannedInputs.put(scan.tableName(), columns);
       }
     }
+    plan.getExpressions().forEach(BoundQuery::checkCall);
   }
 
   private void createTable(String name, List<Column> columns) {
@@ -52,10 +63,6 @@ public final class BoundQuery {
             .collect(Collectors.joining(", ", " (", ")"));
   }
 
-  private JsonNode bindStatement() {
-    return PlanJson.bindSql(engine, statement.sql());
-  }
-
   /**
    * Returns whether the query refers to a column of a scanned input by name: with other column
    * names, it does not bind or has another plan.
@@ -66,31 +73,27 @@ public final class BoundQuery {
         IntStream.range(0, columns.size())
             .mapToObj(index -> new Column("stagewrite_unnamed_" + index, columns.get(index).type()))
             .toList();
-    return !PlanJson.listStructure(plan)
-        .equals(PlanJson.listStructure(bindWithColumns(Map.of(inputName, renamedColumns))));
-  }
-
-  /** Returns the plan for other columns of some inputs, or a missing node if it does not bind. */
-  private JsonNode bindWithColumns(Map<String, List<Column>> columnsByInput) {
-    columnsByInput.forEach(this::createTable);
-    JsonNode otherPlan = bindStatement().path("plans").path(0);
-    scannedInputs.forEach(this::createTable);
-    return otherPlan;
+    createTable(inputName, renamedColumns);
+    BoundPlan renamedPlan = BoundPlan.bindSql(engine, statement.sql());
+    createTable(inputName, columns);
+    return !context.getPlan().listStructure().equals(renamedPlan.listStructure());
   }
 
   /** Checks the calls that macros and views expand to. */
-  private static void checkCall(JsonNode node) {
-    String name = PlanJson.getFunctionName(node);
-    if (PlanJson.getType(node).equals("LOGICAL_GET")) {
-      FunctionRules.checkTableFunction(name);
-    }
+  private static void checkCall(BoundExpression call) {
+    String name = call.form().name();
     FunctionRules.checkScalarFunction(name);
     if (FunctionRules.CLOCK_FUNCTIONS.contains(name)
-        || (name.equals("age") && node.path("children").size() == 1)) {
+        || (name.equals("age") && call.operands().size() == 1)) {
       throw StagewriteException.ofInvalidInput(
           "Call %s() without a schema name, so that it returns the job's time on every worker",
           name);
     }
+  }
+
+  /** Returns the syntax tree, the plan and the columns of {@link #getStatement}. */
+  public AnalysisContext getContext() {
+    return context;
   }
 
   public SelectStatement getStatement() {
@@ -107,30 +110,28 @@ public final class BoundQuery {
    * unreadable.
    */
   public Map<String, Set<String>> findColumnsRead() {
-    JsonNode optimizedPlan;
+    BoundPlan optimizedPlan;
     // The tables are empty, which would remove scans.
     engine.enableOnlyOptimizers(
         Optimizers.excludeNames(Optimizers.ALLOWED, Set.of("empty_result_pullup")));
     try {
-      optimizedPlan =
-          PlanJson.serializeSql(
-              engine, "json_serialize_plan", statement.sql(), ", optimize := true");
+      optimizedPlan = BoundPlan.optimizeSql(engine, statement.sql());
     } finally {
       engine.enableOnlyOptimizers(Optimizers.ALLOWED);
     }
     // Below a recursive CTE, DuckDB keeps the unused columns of a view, which an input is in a
     // batch.
     boolean readsAllColumns =
-        optimizedPlan.path("error").asBoolean()
-            || PlanJson.listObjects(optimizedPlan).stream()
-                .anyMatch(node -> PlanJson.getType(node).equals("LOGICAL_RECURSIVE_CTE"));
+        !optimizedPlan.isValid()
+            || optimizedPlan.hasOperator(
+                operator -> operator.hasKind(BoundOperator.Kind.LOGICAL_RECURSIVE_CTE));
     Map<String, Set<String>> columnsRead = new TreeMap<>();
     scannedInputs.forEach(
         (name, columns) -> {
           Set<Integer> indexes =
-              PlanJson.listObjects(optimizedPlan).stream()
-                  .filter(node -> PlanJson.getTableName(node).equals(name))
-                  .flatMap(node -> PlanJson.listColumnIndexes(node).stream())
+              optimizedPlan.listScans().stream()
+                  .filter(scan -> scan.tableName().equals(name))
+                  .flatMap(scan -> scan.columnIndexes().stream())
                   .collect(Collectors.toSet());
           columnsRead.put(
               name,

@@ -1,13 +1,9 @@
 package dev.stagewrite.query.analysis;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.JsonObject;
 import dev.stagewrite.query.engine.Sql;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,17 +16,6 @@ public final class PlanJson {
   /** Matches the characters that DuckDB replaces by spaces outside quotes, before it parses. */
   public static final Pattern UNICODE_SPACE_PATTERN =
       Pattern.compile("[\\u00A0\\u2000-\\u200F\\u202F\\u205F\\u2060\\u3000\\uFEFF]");
-
-  /** Allows for about 1,000 nested expressions, DuckDB's own limit. */
-  private static final int MAXIMUM_NESTING_DEPTH = 3000;
-
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper(
-          JsonFactory.builder()
-              .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder().maxNestingDepth(MAXIMUM_NESTING_DEPTH).build())
-              .build());
 
   private PlanJson() {}
 
@@ -46,26 +31,7 @@ public final class PlanJson {
   private static JsonNode callSerializer(
       Engine engine, String function, String sql, String options) {
     String call = "SELECT %s(%s%s)::VARCHAR".formatted(function, Sql.quoteLiteral(sql), options);
-    return parseJson(engine.query(call, row -> row.getString(1)).get(0));
-  }
-
-  private static JsonNode parseJson(String text) {
-    if (text.isBlank()) {
-      // DuckDB returns no text for a constant whose bytes are not UTF-8.
-      return createError(
-          "DuckDB cannot serialize its plan, as for a BIT or BIGNUM literal; cast a string instead, such as '101'::BIT");
-    }
-    try {
-      // A quote inside a string is escaped, so this matches only a folded NaN.
-      return MAPPER.readTree(text.replace("\"value\":NAN", "\"value\":NaN"));
-    } catch (JsonProcessingException e) {
-      // The plan is too deep.
-      return createError("it is too complex to analyze: " + e.getOriginalMessage());
-    }
-  }
-
-  private static JsonNode createError(String message) {
-    return MAPPER.createObjectNode().put("error", true).put("error_message", message);
+    return JsonObject.parseText(engine.query(call, row -> row.getString(1)).get(0));
   }
 
   /** Returns the syntax trees of {@code sql}. The result may describe an error. */
@@ -81,7 +47,8 @@ public final class PlanJson {
   /** Returns the physical plan of {@code sql}, under the engine's current optimizers. */
   public static JsonNode explainSql(Engine engine, String sql) {
     return requireSuccess(
-        parseJson(engine.query("EXPLAIN (FORMAT json) " + sql, row -> row.getString(2)).get(0)));
+        JsonObject.parseText(
+            engine.query("EXPLAIN (FORMAT json) " + sql, row -> row.getString(2)).get(0)));
   }
 
   /** Returns {@code result}, or throws the error that it describes. */
@@ -105,22 +72,6 @@ public final class PlanJson {
   public static String getFunctionName(JsonNode node) {
     JsonNode path = node.path("qname").path("path");
     return path.path(path.size() - 1).asText();
-  }
-
-  /** Returns the name of the table that an operator scans; empty for other operators. */
-  static String getTableName(JsonNode operator) {
-    return getType(operator).equals("LOGICAL_GET") && getFunctionName(operator).equals("seq_scan")
-        ? operator.path("function_data").path("table").asText()
-        : "";
-  }
-
-  /** Returns the indexes of the columns that a scan reads; that of a virtual column is -1. */
-  static List<Integer> listColumnIndexes(JsonNode scan) {
-    return scan.path("column_indexes")
-        .valueStream()
-        .map(column -> column.path("index"))
-        .map(index -> index.canConvertToInt() ? index.asInt() : -1)
-        .toList();
   }
 
   /** Returns the node types and the column indexes of a plan, without any name. */

@@ -2,26 +2,47 @@ package dev.stagewrite.query.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.syntax.Over;
+import dev.stagewrite.query.syntax.ParsedQuery;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.Collate;
+import dev.stagewrite.query.syntax.SqlExpression.Parameter;
+import dev.stagewrite.query.syntax.SqlExpression.TypeName;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.SqlParser;
+import dev.stagewrite.query.syntax.SyntaxReader;
+import dev.stagewrite.query.syntax.TableSource.Show;
+import dev.stagewrite.query.syntax.TableSource.TableFunction;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One SELECT statement whose syntax stays within the sandbox. It is checked before it is bound,
  * because binding already runs table functions and folds some calls to constants.
- *
- * @param sql the text without a byte order mark or terminator; it ends in a newline, so it can be
- *     put in parentheses
- * @param hasCollation whether it has a COLLATE clause
- * @param hasFramedRowNumber whether it calls {@code row_number()} with a ROWS frame
  */
-public record SelectStatement(String sql, boolean hasCollation, boolean hasFramedRowNumber) {
+public final class SelectStatement {
   /** The maximum length of the SQL text, in UTF-16 code units. */
   public static final int MAXIMUM_LENGTH = 1_000_000;
 
-  private static final Set<String> QUERY_NODE_TYPES =
-      Set.of("SELECT_NODE", "SET_OPERATION_NODE", "RECURSIVE_CTE_NODE", "CTE_NODE");
+  private final String sql;
+  private final boolean hasCollation;
+  private final boolean hasFramedRowNumber;
+  private final @Nullable ParsedQuery parsedQuery;
+
+  private SelectStatement(
+      String sql,
+      boolean hasCollation,
+      boolean hasFramedRowNumber,
+      @Nullable ParsedQuery parsedQuery) {
+    this.sql = sql;
+    this.hasCollation = hasCollation;
+    this.hasFramedRowNumber = hasFramedRowNumber;
+    this.parsedQuery = parsedQuery;
+  }
 
   /** Parses and checks {@code text}. Anything but one SELECT is invalid input. */
   public static SelectStatement parse(Engine engine, String text) {
@@ -34,54 +55,78 @@ public record SelectStatement(String sql, boolean hasCollation, boolean hasFrame
           "The SQL contains a NUL character; expected UTF-8 text");
     }
     String sql = text.startsWith("\uFEFF") ? text.substring(1) : text;
-    JsonNode tree = parseTree(engine, sql);
-    if (tree.path("error_type").asText().equals("not implemented")
-        || PlanJson.requireSuccess(tree).path("statements").size() != 1) {
-      throw StagewriteException.ofInvalidInput(
-          "The SQL must be exactly one SELECT statement (a PIVOT must list its values with IN)");
-    }
-    List<JsonNode> nodes = PlanJson.listObjects(tree);
+    ParsedQuery parsedQuery = SqlParser.parseStatement(engine, sql);
+    List<SqlNode> nodes = parsedQuery.getQuery().listNodes();
     nodes.forEach(SelectStatement::checkNode);
     return new SelectStatement(
         removeTerminator(engine, sql) + "\n",
-        nodes.stream()
-            .anyMatch(
-                node -> node.has("collation") || node.path("alias").asText().equals("collation")),
-        nodes.stream().anyMatch(SelectStatement::isFramedRowNumber));
+        nodes.stream().anyMatch(SelectStatement::isCollated),
+        nodes.stream().anyMatch(SelectStatement::isFramedRowNumber),
+        parsedQuery);
+  }
+
+  /**
+   * Returns the text without a byte order mark or terminator. It ends in a newline, so it can be
+   * put in parentheses.
+   */
+  public String sql() {
+    return sql;
+  }
+
+  /** Returns whether the statement has a COLLATE clause. */
+  public boolean hasCollation() {
+    return hasCollation;
+  }
+
+  /** Returns whether the statement calls {@code row_number()} with a ROWS frame. */
+  public boolean hasFramedRowNumber() {
+    return hasFramedRowNumber;
+  }
+
+  private static boolean isCollated(SqlNode node) {
+    return node instanceof Collate
+        || (node instanceof Cast cast
+            && cast.type().findNodes(TypeName.class).stream()
+                .flatMap(type -> type.parameters().stream())
+                .anyMatch(parameter -> parameter.alias().equals("collation")));
   }
 
   /**
    * Returns whether {@code node} has the form in which DuckDB prints the row numbers that it adds.
    */
+  public static boolean isFramedRowNumber(SqlNode node) {
+    return node instanceof Call call
+        && call.hasName("row_number")
+        && call.over() != null
+        && call.over().end().type() == Over.BoundaryType.CURRENT_ROW_ROWS;
+  }
+
+  /** Returns {@link #isFramedRowNumber(SqlNode)} for a serialized expression. */
   public static boolean isFramedRowNumber(JsonNode node) {
-    return getFunctionName(node).equals("row_number")
-        && node.path("end").asText().equals("CURRENT_ROW_ROWS");
+    return node.isObject() && isFramedRowNumber(SyntaxReader.readExpression(node));
   }
 
   /** Returns this statement with the equivalent text {@code newSql}. */
   public SelectStatement withSql(String newSql) {
-    return new SelectStatement(newSql, hasCollation, hasFramedRowNumber);
+    return new SelectStatement(newSql, hasCollation, hasFramedRowNumber, null);
   }
 
-  private static void checkNode(JsonNode node) {
-    String type = PlanJson.getType(node);
-    if (type.equals("SHOW_REF") || (type.endsWith("_NODE") && !QUERY_NODE_TYPES.contains(type))) {
+  AnalysisContext toContext(Engine engine, Map<String, List<Column>> inputs) {
+    return new AnalysisContext(engine, sql, inputs, parsedQuery);
+  }
+
+  private static void checkNode(SqlNode node) {
+    if (node instanceof Show) {
       throw StagewriteException.ofInvalidInput(
-          "The SQL must be exactly one SELECT statement, but it contains a %s", type);
+          "The SQL must be exactly one SELECT statement, but it contains DESCRIBE, SUMMARIZE or SHOW");
+    } else if (node instanceof Parameter parameter) {
+      throw StagewriteException.ofInvalidInput(
+          "The parameter $%s has no value; pass --parameter %1$s=VALUE", parameter.name());
+    } else if (node instanceof TableFunction function) {
+      FunctionRules.checkTableFunction(function.call() instanceof Call call ? call.getName() : "");
+    } else if (node instanceof Call call) {
+      FunctionRules.checkScalarFunction(call.getName());
     }
-    switch (type) {
-      case "VALUE_PARAMETER" ->
-          throw StagewriteException.ofInvalidInput(
-              "The parameter $%s has no value; pass --parameter %1$s=VALUE",
-              node.path("identifier").asText());
-      case "TABLE_FUNCTION" ->
-          FunctionRules.checkTableFunction(getFunctionName(node.path("function")));
-      default -> FunctionRules.checkScalarFunction(getFunctionName(node));
-    }
-  }
-
-  private static String getFunctionName(JsonNode node) {
-    return node.path("function_name").asText().toLowerCase(Locale.ROOT);
   }
 
   /** Lets the parser tell the terminator from the semicolons in comments and literals. */
@@ -101,11 +146,6 @@ public record SelectStatement(String sql, boolean hasCollation, boolean hasFrame
 
   /** Returns -1 if {@code sql} does not parse. */
   private static int countStatements(Engine engine, String sql) {
-    JsonNode tree = parseTree(engine, sql);
-    return tree.path("error").asBoolean() ? -1 : tree.path("statements").size();
-  }
-
-  private static JsonNode parseTree(Engine engine, String sql) {
-    return PlanJson.serializeSql(engine, "json_serialize_sql", sql, ", skip_default := true");
+    return SqlParser.tryParseStatements(engine, sql).map(List::size).orElse(-1);
   }
 }

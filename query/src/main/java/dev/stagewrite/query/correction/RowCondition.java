@@ -1,19 +1,23 @@
 package dev.stagewrite.query.correction;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.BoundPlan;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.FunctionRules;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.guard.EngineGuards;
-import dev.stagewrite.query.guard.NanosecondCastGuard;
+import dev.stagewrite.query.pipeline.RewritePipeline;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.PositionalReference;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.SqlParser;
 import dev.stagewrite.query.type.SqlType;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -35,38 +39,32 @@ public record RowCondition(String sql) {
    */
   static RowCondition parse(Engine engine, String text, List<Column> columns) {
     String sql = "(" + text + "\n)";
-    JsonNode tree;
+    Query tree;
     try {
       // Text that parses both with and without parentheses has no unbalanced one.
       SelectStatement.parse(engine, QUERY_PREFIX + text);
-      tree = PlanJson.requireSuccess(PlanJson.parseSql(engine, QUERY_PREFIX + sql));
+      tree = SqlParser.parseQuery(engine, QUERY_PREFIX + sql);
     } catch (StagewriteException e) {
       throw new StagewriteException(
           e.getCode(),
           "The condition '" + text + "' is not one SQL expression: " + e.getMessage(),
           e);
     }
-    for (JsonNode node : PlanJson.listObjects(tree)) {
-      String function = node.path("function_name").asText().toLowerCase(Locale.ROOT);
-      if (node.path("class").asText().equals("SUBQUERY")
-          || FunctionRules.VOLATILE_FUNCTIONS.contains(function)) {
+    for (SqlNode node : tree.listNodes()) {
+      String function = node instanceof Call call ? call.getName() : "";
+      if (node instanceof Subquery || FunctionRules.VOLATILE_FUNCTIONS.contains(function)) {
         throw StagewriteException.ofInvalidInput(
             "The condition '%s' must depend only on a row's columns, but it contains %s",
             text, function.isEmpty() ? "a subquery" : function + "()");
       }
-      if (Set.of("STAR", "POSITIONAL_REFERENCE").contains(node.path("class").asText())) {
+      if (node instanceof Star || node instanceof PositionalReference) {
         throw StagewriteException.ofInvalidInput(
             "The condition '%s' must name its columns, without * or COLUMNS, and not by position",
             text);
       }
     }
-    sql = NanosecondCastGuard.rewriteCondition(engine, sql, columns);
-    String guardedSql = EngineGuards.rewriteSql(engine, QUERY_PREFIX + sql, columns);
     RowCondition condition =
-        new RowCondition(
-            guardedSql.equals(QUERY_PREFIX + sql)
-                ? sql
-                : "(" + guardedSql.substring(QUERY_PREFIX.length()) + ")");
+        new RowCondition(RewritePipeline.rewriteCondition(engine, sql, columns));
     if (!columns.isEmpty()) {
       condition.checkType(engine, text, columns);
     }
@@ -106,16 +104,18 @@ public record RowCondition(String sql) {
   Set<String> findColumnsRead(Engine engine, List<Column> columns) {
     List<Column> stageColumns = BaseVersion.addInternalColumns(columns);
     String query = "SELECT %s FROM %s t".formatted(sql, BaseVersion.INPUT_NAME);
-    new BoundQuery(
-        engine, SelectStatement.parse(engine, query), Map.of(BaseVersion.INPUT_NAME, stageColumns));
+    BoundPlan plan =
+        new BoundQuery(
+                engine,
+                SelectStatement.parse(engine, query),
+                Map.of(BaseVersion.INPUT_NAME, stageColumns))
+            .getContext()
+            .getPlan();
     List<Column> columnsRead =
-        PlanJson.requireSuccess(PlanJson.bindSql(engine, query))
-            .findValues("column_indexes")
-            .stream()
-            .flatMap(JsonNode::valueStream)
-            .map(column -> column.path("index"))
-            .filter(JsonNode::canConvertToInt)
-            .map(index -> stageColumns.get(index.intValue()))
+        plan.listScans().stream()
+            .flatMap(scan -> scan.columnIndexes().stream())
+            .filter(index -> index >= 0)
+            .map(stageColumns::get)
             .distinct()
             .toList();
     if (!columns.containsAll(columnsRead)) {

@@ -83,6 +83,7 @@ final class TableGuards {
                   .findFirst()
                   .orElseThrow(() -> refusal);
           String marker = "stagewrite_row_" + markerCount++;
+          trees.keepColumnNames(select, stars);
           stars.forEach(star -> trees.replaceExpression(star, marker));
           TreeEditor.hideColumn(select, name, marker, () -> refusal);
           wrapTable(table, "SELECT *, true AS " + marker + " FROM original");

@@ -11,11 +11,10 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
-import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.guard.InputOrderGuard;
-import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.StagePlan;
@@ -60,8 +59,7 @@ final class LocalQuery {
     this.sql =
         InputOrderGuard.rewriteSql(
             engine,
-            EngineGuards.rewriteSql(
-                engine, SubqueryCastGuard.rewriteSql(engine, sql, schemas), schemas),
+            RewritePipeline.rewriteSql(engine, sql, schemas),
             schemas,
             /* inlinesCtes= */ true);
     this.sources = sources;

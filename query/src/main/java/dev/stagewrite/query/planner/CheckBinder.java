@@ -6,13 +6,12 @@ import dev.stagewrite.core.table.CheckScope;
 import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.source.InputSource;
 import java.util.ArrayList;
@@ -63,11 +62,7 @@ final class CheckBinder {
                           }
                         }));
         Map<String, Set<String>> columnsRead =
-            new BoundQuery(
-                    engine,
-                    statement.withSql(EngineGuards.rewriteSql(engine, statement.sql(), schemas)),
-                    schemas)
-                .findColumnsRead();
+            RewritePipeline.bindQuery(engine, statement, schemas).findColumnsRead();
         namedInputs.forEach(
             (name, input) -> input.checkColumns(columnsRead.getOrDefault(name, Set.of())));
       } catch (StagewriteException e) {

@@ -24,11 +24,9 @@ import dev.stagewrite.query.engine.DeepQueries;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineVersion;
 import dev.stagewrite.query.estimate.InputSampler;
-import dev.stagewrite.query.guard.EngineGuards;
-import dev.stagewrite.query.guard.LongInLists;
-import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.guard.TruncatingCasts;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.plan.SizingSettings;
@@ -50,7 +48,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -199,8 +196,7 @@ public final class QueryPlanner {
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     BoundQuery query =
         CsvSource.explainEmptyColumns(
-            sources.values(),
-            () -> guardSubqueryCasts(engine, bindQuery(engine, original, schemas), schemas));
+            sources.values(), () -> RewritePipeline.bindQuery(engine, original, schemas));
     SelectStatement statement = query.getStatement();
     sources.keySet().retainAll(query.getScannedInputs());
     checkSplitInput(request, sources.keySet());
@@ -244,32 +240,6 @@ public final class QueryPlanner {
         resolver.getAttachments(),
         TableProperties.addCheckScopes(
             head, request.properties(), request.mode(), request.toCheckScope()));
-  }
-
-  private static BoundQuery bindQuery(
-      Engine engine, SelectStatement original, Map<String, List<Column>> schemas) {
-    Function<String, BoundQuery> binder =
-        sql ->
-            new BoundQuery(
-                engine, original.withSql(EngineGuards.rewriteSql(engine, sql, schemas)), schemas);
-    String shortened = LongInLists.rewriteSql(engine, original.sql());
-    try {
-      return binder.apply(shortened);
-    } catch (StagewriteException e) {
-      if (shortened.equals(original.sql())) {
-        throw e;
-      }
-      return binder.apply(original.sql());
-    }
-  }
-
-  private static BoundQuery guardSubqueryCasts(
-      Engine engine, BoundQuery query, Map<String, List<Column>> schemas) {
-    SelectStatement statement = query.getStatement();
-    String sql = SubqueryCastGuard.rewriteSql(engine, statement.sql(), schemas);
-    return sql.equals(statement.sql())
-        ? query
-        : new BoundQuery(engine, statement.withSql(sql), schemas);
   }
 
   private PlanningContext createContext(

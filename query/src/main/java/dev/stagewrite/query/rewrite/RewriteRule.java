@@ -1,0 +1,68 @@
+package dev.stagewrite.query.rewrite;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.type.SqlType;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * A named step that replaces a query by an equivalent one, or refuses it. A rule is idempotent, and
+ * the size of its result is linear in the size of the query.
+ *
+ * @param rewriter returns its argument if the rule does not apply. The query may be one that does
+ *     not bind, whose plan has no nodes
+ * @param typeCheck whether a result column may have the second type in place of the first
+ */
+public record RewriteRule(
+    String name, UnaryOperator<AnalysisContext> rewriter, BiPredicate<SqlType, SqlType> typeCheck) {
+  /** Creates a rule that keeps the types of the result columns. */
+  public RewriteRule(String name, UnaryOperator<AnalysisContext> rewriter) {
+    this(name, rewriter, SqlType::equals);
+  }
+
+  /** Creates a rule that changes nothing, and whose {@code check} may refuse the query. */
+  public static RewriteRule ofCheck(String name, Consumer<AnalysisContext> check) {
+    return new RewriteRule(
+        name,
+        context -> {
+          check.accept(context);
+          return context;
+        });
+  }
+
+  /** Applies the rule, and fails if it changed the result columns of a valid query. */
+  public AnalysisContext rewriteQuery(AnalysisContext context) {
+    AnalysisContext result = rewriter.apply(context);
+    if (result.getSql().equals(context.getSql())) {
+      return context;
+    }
+    List<Column> expectedColumns = context.getColumns();
+    if (expectedColumns.isEmpty() || keepsColumns(expectedColumns, result.getColumns())) {
+      return result;
+    }
+    throw StagewriteException.ofInvalidInput(
+        "Unsupported SQL: after the rewrite rule '%s' (see docs/engine.md), the query %s",
+        name,
+        result
+            .tryBind()
+            .findError()
+            .map(error -> "is invalid: " + error.message())
+            .orElseGet(
+                () -> "has the columns " + result.getColumns() + "; expected " + expectedColumns));
+  }
+
+  private boolean keepsColumns(List<Column> expectedColumns, List<Column> columns) {
+    return columns.size() == expectedColumns.size()
+        && IntStream.range(0, columns.size())
+            .allMatch(
+                index ->
+                    columns.get(index).name().equals(expectedColumns.get(index).name())
+                        && typeCheck.test(
+                            expectedColumns.get(index).type(), columns.get(index).type()));
+  }
+}

@@ -1,0 +1,47 @@
+package dev.stagewrite.query.syntax;
+
+import dev.stagewrite.query.syntax.Modifier.Limit;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A query at any depth of a statement.
+ *
+ * @param modifiers DISTINCT, ORDER BY and LIMIT, in the order in which they apply
+ */
+public record Query(List<Cte> ctes, QueryBody body, List<Modifier> modifiers) implements SqlNode {
+  public Query(QueryBody body) {
+    this(List.of(), body, List.of());
+  }
+
+  public Query withCtes(List<Cte> newCtes) {
+    return new Query(List.copyOf(newCtes), body, modifiers);
+  }
+
+  public Query withBody(QueryBody newBody) {
+    return new Query(ctes, newBody, modifiers);
+  }
+
+  public Query withModifiers(List<Modifier> newModifiers) {
+    return new Query(ctes, body, List.copyOf(newModifiers));
+  }
+
+  /** Returns the first modifier of {@code type}. */
+  public <T extends Modifier> Optional<T> findModifier(Class<T> type) {
+    return modifiers.stream().filter(type::isInstance).map(type::cast).findFirst();
+  }
+
+  /** Returns the keys of DISTINCT ON and ORDER BY. */
+  public List<SqlExpression> listSortKeys() {
+    return modifiers.stream()
+        .filter(modifier -> !(modifier instanceof Limit))
+        .flatMap(modifier -> modifier.listChildren().stream())
+        .map(SqlExpression.class::cast)
+        .toList();
+  }
+
+  @Override
+  public Query mapChildren(NodeMapper mapper) {
+    return new Query(mapper.mapList(ctes), mapper.mapChild(body), mapper.mapList(modifiers));
+  }
+}
