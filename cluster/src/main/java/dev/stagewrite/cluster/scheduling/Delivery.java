@@ -4,12 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** An assignment that a worker holds. */
 final class Delivery {
   /** The load of a slot that holds as many batches as its prefetch depth. */
   static final long SLOT_LOAD = 1 << 20;
+
+  /**
+   * A slow fetch sends the same events as a hung one, so a short timeout would stop healthy jobs.
+   */
+  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
 
   final Assignment assignment;
   final WorkerSession worker;
@@ -57,6 +63,25 @@ final class Delivery {
   /** Returns the stage of a delivery that has a job. */
   StageSchedule getStage() {
     return requireNonNull(job).getStage(assignment.batchIndex());
+  }
+
+  /**
+   * Returns whether no attempt of its batch that started earlier may still succeed. Only then does
+   * its failure or loss count against the batch.
+   */
+  boolean isOldestAttempt(long nowNanos) {
+    return requireNonNull(job).getAttempts(assignment.batchIndex()).stream()
+        .noneMatch(
+            other ->
+                other.hasStarted
+                    && other.startedAtNanos - startedAtNanos < 0
+                    && !other.hasFetchTimedOut(nowNanos));
+  }
+
+  private boolean hasFetchTimedOut(long nowNanos) {
+    return worker.isComputing(this)
+        && !hasReportedSlot
+        && nowNanos - startedAtNanos > FETCH_TIMEOUT_NANOS;
   }
 
   /** Returns whether its batch is suspected of crashing workers. */

@@ -104,7 +104,7 @@ final class Dispatcher {
                   && job.share.slotCount > 0
                   && workers.contains(worker)
                   && job.canRepeatOn(worker)
-                  && job.crashes.canRunOn(index, worker)) {
+                  && job.canRunOn(index, worker)) {
                 deliverAssignment(
                     job,
                     job.createRepeatedAssignment(index, ReplayCause.REDELIVERY),

@@ -3,8 +3,10 @@ package dev.stagewrite.cluster.scheduling;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Tells a batch that fails from a worker that fails, within one job. */
 final class FailureTracker {
@@ -21,6 +23,7 @@ final class FailureTracker {
 
   private final Set<WorkerSession> successfulWorkers = new HashSet<>();
 
+  private Collection<WorkerSession> workers = List.of();
   private boolean hasHealthyWorker = true;
 
   private record Backoff(int exponent, long endNanos) {}
@@ -30,16 +33,22 @@ final class FailureTracker {
     return failureCounts.merge(batchIndex, 1, Integer::sum) >= FAILURE_LIMIT;
   }
 
+  void addFailedAttempt(int batchIndex, WorkerSession worker) {
+    failedWorkerNames.computeIfAbsent(batchIndex, index -> new HashSet<>()).add(worker.name);
+  }
+
   /**
-   * Records that a batch failed on {@code worker}, and returns whether that counts against the
-   * batch. A repetition does not while a healthy one of {@code workers} has not tried the batch: a
-   * worker with a nearly full disk stages small batches, and so keeps ending its own backoff.
+   * Returns whether the batch has failed on {@code worker}, while a healthy worker that satisfies
+   * {@code isCandidate} has not failed it.
    */
-  boolean addFailedAttempt(
-      int batchIndex, WorkerSession worker, Collection<WorkerSession> workers) {
-    Set<String> names = failedWorkerNames.computeIfAbsent(batchIndex, index -> new HashSet<>());
-    return names.add(worker.name)
-        || workers.stream().noneMatch(other -> isHealthy(other) && !names.contains(other.name));
+  boolean prefersOtherWorker(
+      int batchIndex, WorkerSession worker, Predicate<WorkerSession> isCandidate) {
+    Set<String> names = failedWorkerNames.getOrDefault(batchIndex, Set.of());
+    return names.contains(worker.name)
+        && workers.stream()
+            .anyMatch(
+                other ->
+                    isHealthy(other) && !names.contains(other.name) && isCandidate.test(other));
   }
 
   void addWorkerFailure(WorkerSession worker, long nowNanos) {
@@ -49,10 +58,8 @@ final class FailureTracker {
     backoffs.put(worker, new Backoff(exponent, nowNanos + (INITIAL_BACKOFF_NANOS << exponent)));
   }
 
-  /**
-   * Records the success of a batch, and counts a fault for each of {@code workers} that failed it.
-   */
-  void addBatchSuccess(int batchIndex, Collection<WorkerSession> workers) {
+  /** Records the success of a batch, and counts a fault for each worker that failed it. */
+  void addBatchSuccess(int batchIndex) {
 
     Set<String> names = failedWorkerNames.remove(batchIndex);
     if (names != null) {
@@ -77,8 +84,12 @@ final class FailureTracker {
     backoffs.remove(worker);
   }
 
-  /** Notes whether any of {@code workers} could take over from the failing ones. */
-  void updateHealth(Collection<WorkerSession> workers) {
+  /**
+   * Notes whether any of {@code registeredWorkers}, a live view, could take over from the failing
+   * ones.
+   */
+  void updateHealth(Collection<WorkerSession> registeredWorkers) {
+    workers = registeredWorkers;
     hasHealthyWorker = backoffs.isEmpty() || workers.stream().anyMatch(this::isHealthy);
   }
 

@@ -64,7 +64,7 @@ final class JobRecovery {
       int index = queuedIndexes.first();
       boolean needsAttempt = isLost(index) && job.needsAttempt(index);
       if (needsAttempt
-          && (job.getStage(index).isBlockedOn(worker) || !job.crashes.canRunOn(index, worker))) {
+          && (job.getStage(index).isBlockedOn(worker) || !job.canRunOn(index, worker))) {
         break;
       }
       queuedIndexes.remove(index);

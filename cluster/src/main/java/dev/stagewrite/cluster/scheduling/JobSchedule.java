@@ -135,18 +135,24 @@ public final class JobSchedule {
     return worker.acceptsBatchOf(this) && isCompatible(worker) && !failures.isAvoided(worker);
   }
 
+  /** Returns whether the batch's earlier failures and losses allow an attempt on {@code worker}. */
+  boolean canRunOn(int index, WorkerSession worker) {
+    return crashes.isIsolating()
+        ? crashes.canRunOn(index, worker)
+        : !failures.prefersOtherWorker(
+            index, worker, other -> canRepeatOn(other) && !hasAttemptOn(index, other));
+  }
+
   /** Returns whether a running batch may move to {@code worker}, or be duplicated there. */
   boolean canCopyTo(int index, WorkerSession worker) {
-    return canRepeatOn(worker) && !hasAttemptOn(index, worker) && crashes.canRunOn(index, worker);
+    return canRepeatOn(worker) && !hasAttemptOn(index, worker) && canRunOn(index, worker);
   }
 
   /**
    * As {@link #canCopyTo}, but also for a worker whose latest attempt failed, after its backoff.
    */
   boolean canRetryOn(int index, WorkerSession worker, long nowNanos) {
-    return canAssignTo(worker, nowNanos)
-        && !hasAttemptOn(index, worker)
-        && crashes.canRunOn(index, worker);
+    return canAssignTo(worker, nowNanos) && !hasAttemptOn(index, worker) && canRunOn(index, worker);
   }
 
   private boolean canAssignTo(WorkerSession worker, long nowNanos) {
@@ -177,7 +183,7 @@ public final class JobSchedule {
     }
     if (crashes.isIsolating()) {
       OptionalInt probe = crashes.findProbe();
-      return probe.isPresent() && crashes.canRunOn(probe.getAsInt(), worker)
+      return probe.isPresent() && canRunOn(probe.getAsInt(), worker)
           ? createRepeatedAssignment(probe.getAsInt(), ReplayCause.REDELIVERY)
           : null;
     }
@@ -186,7 +192,7 @@ public final class JobSchedule {
       int index = queued.next();
       if (!needsAttempt(index)) {
         queued.remove();
-      } else if (crashes.canRunOn(index, worker)) {
+      } else if (canRunOn(index, worker)) {
         queued.remove();
         return createRepeatedAssignment(index, ReplayCause.REDELIVERY);
       }

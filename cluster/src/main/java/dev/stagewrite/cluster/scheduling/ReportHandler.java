@@ -20,12 +20,6 @@ import org.slf4j.LoggerFactory;
 final class ReportHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportHandler.class);
 
-  /**
-   * A worker that has not fetched a batch in this time is not expected to finish it. A slow fetch
-   * sends the same events as a hung one, so a short timeout would stop healthy jobs.
-   */
-  private static final long FETCH_STALL_NANOS = Duration.ofMinutes(15).toNanos();
-
   private final Dispatcher dispatcher;
   private final LossMonitor lossMonitor;
   private final EventCounters counters;
@@ -140,41 +134,16 @@ final class ReportHandler {
           hasQueuedRecoveryWork = true;
         }
       } else if (failure != null) {
-        boolean isCounted = recordFailedAttempt(job, delivery, failure, nowNanos);
+        if (failure.code() != ErrorCode.STORE_UNAVAILABLE) {
+          job.failures.addFailedAttempt(batchIndex, delivery.worker);
+        }
         delivery.worker.failureCount++;
         job.failures.addWorkerFailure(delivery.worker, nowNanos);
         job.failures.updateHealth(dispatcher.workers);
-        countFailure(job, batchIndex, failure, delivery.worker, /* isExpected= */ !isCounted);
+        countFailure(job, batchIndex, failure, delivery.worker, delivery.isOldestAttempt(nowNanos));
       }
     }
     dispatcher.removeDelivery(delivery, nowNanos);
-  }
-
-  /** Records a failed attempt, and returns whether it is evidence against its batch. */
-  private boolean recordFailedAttempt(
-      JobSchedule job, Delivery delivery, Failure failure, long nowNanos) {
-    if (failure.code() == ErrorCode.STORE_UNAVAILABLE) {
-      return false;
-    }
-    int batchIndex = delivery.assignment.batchIndex();
-    List<WorkerSession> candidates = new ArrayList<>(dispatcher.workers);
-    // A worker that has staged no batch may be broken, while another's fetch is merely slow.
-    if (job.failures.hasSucceeded(delivery.worker)) {
-      job.getAttempts(batchIndex).stream()
-          .filter(other -> !other.equals(delivery) && hasStalledFetch(other, nowNanos))
-          .forEach(other -> candidates.remove(other.worker));
-    }
-    // A duplicate on a worker that is known to fail is no evidence while another may succeed.
-    return !(delivery.isSpeculative
-            && job.failures.isAvoided(delivery.worker)
-            && candidates.stream().anyMatch(job.failures::isHealthy))
-        && job.failures.addFailedAttempt(batchIndex, delivery.worker, candidates);
-  }
-
-  private static boolean hasStalledFetch(Delivery attempt, long nowNanos) {
-    return attempt.worker.isComputing(attempt)
-        && !attempt.hasReportedSlot
-        && nowNanos - attempt.startedAtNanos > FETCH_STALL_NANOS;
   }
 
   private void acceptFragment(
@@ -187,7 +156,7 @@ final class ReportHandler {
     delivery.getStage().markStaged(batchIndex, wasAlreadyStaged);
     job.crashes.addSuccess(batchIndex);
     job.replacedWorkerNames.remove(batchIndex);
-    job.failures.addBatchSuccess(batchIndex, dispatcher.workers);
+    job.failures.addBatchSuccess(batchIndex);
     if (job.recovery.isLost(batchIndex)) {
       job.recovery.endLoss(batchIndex, true, nowNanos);
       job.recovery.copies.removeCopy(batchIndex);
@@ -227,13 +196,13 @@ final class ReportHandler {
     }
   }
 
-  /** If {@code isExpected}, the failure does not count towards the batch's failure limit. */
+  /** Only the failure of a batch's oldest attempt counts towards its failure limit. */
   void countFailure(
       JobSchedule job,
       int batchIndex,
       Failure failure,
       @Nullable WorkerSession worker,
-      boolean isExpected) {
+      boolean isOldestAttempt) {
     String source = worker == null ? "the coordinator" : "worker " + worker.name;
     counters.incrementCount(EventCounters.Event.FAILED_ATTEMPTS);
     LOGGER.warn(
@@ -255,7 +224,7 @@ final class ReportHandler {
                   source,
                   failure.message())));
     } else if (failure.code() != ErrorCode.STORE_UNAVAILABLE
-        && !isExpected
+        && isOldestAttempt
         && job.failures.addBatchFailure(batchIndex)) {
       job.listener.failJob(
           new Failure(

@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.ReplayCause;
@@ -45,7 +47,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final ReportHandler reportHandler;
   private final Dispatcher dispatcher;
   private final LossMonitor lossMonitor;
-  private final CrashMonitor crashMonitor;
+
   private final Speculator speculator;
   private final Preemptor preemptor;
   private final Map<WorkerVersions, WorkerVersions> internedVersions = new HashMap<>();
@@ -64,7 +66,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
 
     this.dispatcher = new Dispatcher(epoch, counters);
     this.lossMonitor = new LossMonitor(dispatcher);
-    this.crashMonitor = new CrashMonitor(dispatcher);
+
     this.reportHandler = new ReportHandler(dispatcher, lossMonitor, counters, zombieListener);
     this.speculator = new Speculator(dispatcher, counters);
     this.preemptor = new Preemptor(dispatcher, counters);
@@ -184,7 +186,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       synchronized (this) {
         lossMonitor.cancelRecovery(job, batchIndex, nanoClock.getAsLong());
         job.markMissing(batchIndex);
-        reportHandler.countFailure(job, batchIndex, failure, null, false);
+        reportHandler.countFailure(job, batchIndex, failure, null, true);
       }
     }
   }
@@ -265,7 +267,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private void dispatchAll() {
     dispatcher.jobs.forEach(job -> job.failures.updateHealth(dispatcher.workers));
     long nowNanos = nanoClock.getAsLong();
-    dispatcher.jobs.forEach(job -> job.crashes.updateWorkers(dispatcher.workers, nowNanos));
+    dispatcher.jobs.forEach(job -> job.crashes.advanceExperiment(dispatcher.workers, nowNanos));
     dispatcher.fillAllWorkers(nowNanos);
     dispatcher.sendDirectives();
   }
@@ -292,7 +294,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     dispatcher.addWorker(worker);
     lossMonitor.addWorker(worker);
     dispatcher.jobs.forEach(job -> adoptDeliveries(worker, job));
-    dispatcher.jobs.forEach(job -> job.crashes.updateWorkers(dispatcher.workers, nowNanos));
+    dispatcher.jobs.forEach(job -> job.crashes.advanceExperiment(dispatcher.workers, nowNanos));
     LOGGER.debug("worker={} registered with slotCount={}", worker.name, worker.slotCount);
     return worker;
   }
@@ -315,11 +317,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   private void removeWorker(WorkerSession worker) {
-    if (worker.isDraining) {
-      crashMonitor.addWorkerDrain(worker);
-    } else {
-      crashMonitor.addWorkerLoss(worker, nanoClock.getAsLong());
-    }
+    countCrash(worker);
     if (!worker.isDraining && !worker.isUnresponsive) {
       if (!worker.deliveries.isEmpty()) {
         LOGGER.warn(
@@ -334,6 +332,22 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         .forEach(delivery -> dispatcher.removeDelivery(delivery, nowNanos));
     dispatcher.removeWorker(worker);
     dispatcher.jobs.forEach(job -> job.failures.forgetWorker(worker));
+  }
+
+  /** Call it while {@code worker} still has its deliveries. */
+  private void countCrash(WorkerSession worker) {
+    List<Delivery> lostAttempts =
+        worker.deliveries.values().stream()
+            .filter(delivery -> !worker.isDraining && delivery.hasStarted && delivery.isNeeded())
+            .toList();
+
+    long nowNanos = nanoClock.getAsLong();
+    lostAttempts.forEach(
+        delivery -> requireNonNull(delivery.job).crashes.addLoss(delivery, nowNanos));
+    boolean ranSuspectJob =
+        lostAttempts.stream()
+            .anyMatch(delivery -> requireNonNull(delivery.job).crashes.isIsolating());
+    dispatcher.jobs.forEach(job -> job.crashes.removeWorker(worker, ranSuspectJob));
   }
 
   /** Queues the batches of a lost worker. A late report is still accepted. */

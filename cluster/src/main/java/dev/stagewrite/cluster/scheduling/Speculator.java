@@ -112,6 +112,7 @@ final class Speculator {
         (index, attempts) -> {
           int attemptCount = attempts.size() + getReplacedWorkerNames(job, index).size();
           if (job.isMissing(index)
+              && !job.crashes.delaysDuplicate(index, nowNanos)
               && job.getStage(index).countUnassigned()
                   <= TAIL_BATCHES_PER_SLOT * dispatcher.getSlotCount()
               && attempts.stream()

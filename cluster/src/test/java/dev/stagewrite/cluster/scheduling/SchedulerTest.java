@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulerTest extends SchedulerFixture {
   @Test
@@ -280,6 +282,34 @@ class SchedulerTest extends SchedulerFixture {
     assertThat(collectedIndexes).containsExactlyInAnyOrder(0, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 8})
+  void slowFailingBatchStopsItsJobAlthoughItsDuplicatesOverlap(int workerCount) {
+    IntStream.range(0, workerCount).forEach(unused -> new FakeWorker(1));
+    addJob(20);
+    Map<Long, Integer> runSecondsById = new HashMap<>();
+
+    for (int second = 0;
+        second < FailureTracker.FAILURE_LIMIT * 31 + 20 && jobFailures.isEmpty();
+        second++) {
+      for (FakeWorker worker : workers) {
+        if (worker.getIndexes().indexOf(0) != 0 && !worker.held.isEmpty()) {
+          worker.stageOldest(1000);
+        } else if (!worker.held.isEmpty()
+            && runSecondsById.merge(worker.held.get(0).id(), 1, Integer::sum) == 30) {
+          worker.failOldest(ErrorCode.FAILURE);
+        }
+      }
+      advanceClock(1000);
+    }
+
+    assertThat(jobFailures)
+        .first()
+        .extracting(Failure::message)
+        .asString()
+        .contains("4 failures of batch 0");
+  }
+
   @Test
   void failsJobAtFirstDataError() {
     FakeWorker worker = new FakeWorker(1);
@@ -453,8 +483,7 @@ class SchedulerTest extends SchedulerFixture {
     for (int step = 0; step < 30; step++) {
       failFirstBatchOrStage(nearlyFull);
     }
-    assertThat(scheduler.getWorkers().get(0).failureCount())
-        .isGreaterThan(FailureTracker.FAILURE_LIMIT);
+    assertThat(scheduler.getWorkers().get(0).failureCount()).isOne();
     for (int step = 0; step < 100; step++) {
       failFirstBatchOrStage(nearlyFull);
       if (!busy.held.isEmpty()) {

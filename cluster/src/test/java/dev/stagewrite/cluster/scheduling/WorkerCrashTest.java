@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A batch that crashes its workers stops its job. Preempted workers stop none. */
 class WorkerCrashTest extends SchedulerFixture {
   private static final int STEP_MILLIS = 200;
-  private static final int CRASH_STEP_COUNT = 3;
+
   private static final int LONG_STEP_COUNT = 50;
 
   private final List<FakeWorker> pool = new ArrayList<>();
@@ -34,6 +34,7 @@ class WorkerCrashTest extends SchedulerFixture {
   private Predicate<Assignment> isFatal = assignment -> false;
   private Predicate<FakeWorker> isHanging = worker -> false;
   private int slotCount = 1;
+  private int crashStepCount = 3;
   private int batchStepCount = LONG_STEP_COUNT;
   private boolean hasStableNames = true;
   private int crashCount;
@@ -90,7 +91,7 @@ class WorkerCrashTest extends SchedulerFixture {
         return;
       }
       if (isFatal.test(assignment)) {
-        if (stepCount >= CRASH_STEP_COUNT) {
+        if (stepCount >= crashStepCount) {
           crashCount++;
           killWorkers(workerIndex);
           return;
@@ -392,29 +393,72 @@ class WorkerCrashTest extends SchedulerFixture {
     assertThatThrownBy(() -> assertThat(jobFailures).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: each loss of a worker with a new name discards the evidence. */
   @Test
-  void knownIssueOtherLossesKeepAFatalBatchRunning() {
+  void stopsCrashingBatchWhileOtherWorkersAreReplaced() {
     hasStableNames = false;
     isFatal = assignment -> true;
     submitJob("fatal", 1, 0);
     startPool(4);
+
     runSteps(400, step -> killWorkers(3));
 
-    assertThatThrownBy(this::assertFailureOfBatchZero).isInstanceOf(AssertionError.class);
+    assertFailureOfBatchZero();
   }
 
-  /** Expected to fail: a long batch beside workers that crash causes the same events. */
   @Test
-  void knownIssueFatalBatchThatHangsOnOldestWorkerKeepsRunning() {
+  void stopsSlowCrashingBatchWhoseDuplicatesOverlap() {
+    batchStepCount = 1;
+    crashStepCount = 100;
+    isFatal = assignment -> assignment.batchIndex() == 0;
+    submitJob("fatal", 20, 0);
+    startPool(4);
+
+    runSteps(3000, step -> {});
+
+    assertFailureOfBatchZero();
+    assertThat(crashCount).isLessThanOrEqualTo(9);
+  }
+
+  /** One of 40 workers is replaced every 2 s, and a third of them once. */
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "3,true", "1,false", "2,false", "3,false"})
+  void tellsCrashingBatchFromSteadyPreemption(long seed, boolean hasFatalBatch) {
+    hasStableNames = false;
+    crashStepCount = LONG_STEP_COUNT;
+    isFatal = assignment -> hasFatalBatch && assignment.batchIndex() == 0;
+    submitJob("fatal", 400, 0);
+    startPool(40);
+    Random random = new Random(seed);
+
+    runSteps(
+        2000,
+        step -> {
+          if (step == 175) {
+            killWorkers(IntStream.range(0, 13).toArray());
+          } else if (step % 10 == 0) {
+            killWorkers(random.nextInt(40));
+          }
+        });
+
+    if (hasFatalBatch) {
+      assertFailureOfBatchZero();
+    } else {
+      assertCompletion(400);
+    }
+  }
+
+  /** The job continues, because a long batch beside workers that crash causes the same events. */
+  @Test
+  void spacesOutFatalDuplicatesOfHangingAttempt() {
     isFatal = assignment -> true;
     submitJob("fatal", 1, 0);
     startPool(2);
     isHanging = pool.get(0)::equals;
+
     runSteps(60 * LONG_STEP_COUNT, step -> {});
 
-    assertThat(crashCount).isGreaterThanOrEqualTo(7);
-    assertThatThrownBy(this::assertFailureOfBatchZero).isInstanceOf(AssertionError.class);
+    assertThat(crashCount).isBetween(7, 10);
+    assertThat(jobFailures).isEmpty();
   }
 
   @ParameterizedTest
