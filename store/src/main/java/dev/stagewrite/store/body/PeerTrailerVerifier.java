@@ -27,6 +27,11 @@ record PeerTrailerVerifier(BodyEnvironment environment, Context context, int gro
   }
 
   @Override
+  public boolean hasIndependentCopy() {
+    return true;
+  }
+
+  @Override
   public Result verifyTrailer(BodyId body, long trailerChecksum) {
     List<AsyncResult<Long>> responses = requestChecksums(body, trailerChecksum);
     List<Long> checksums = listChecksums(responses);

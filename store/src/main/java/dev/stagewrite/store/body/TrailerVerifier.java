@@ -17,6 +17,11 @@ interface TrailerVerifier {
   /** Blocks. Throws a 503 failure if the result cannot be determined yet. */
   Result verifyTrailer(BodyId body, long trailerChecksum);
 
+  /** Returns whether it compares with other files, and not with an earlier read of the same one. */
+  default boolean hasIndependentCopy() {
+    return false;
+  }
+
   /** Returns whether the trailer is confirmed without the object's digest. Blocks. */
   default boolean isConfirmed(BodyId body, long trailerChecksum) {
     return false;

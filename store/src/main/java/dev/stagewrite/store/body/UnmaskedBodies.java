@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects the file of another body in place of one without a checksum mask, as release 0.1.0 wrote
  * them. Its block checksums are valid, so it is compared with the digest in the object's entry. A
- * {@link TrailerVerifier} decides if the entry has none, or a block is damaged. Thread-safe;
- * methods block.
+ * {@link TrailerVerifier} decides if the entry has none, or if a block is damaged and peers have
+ * the body. Thread-safe; methods block.
  */
 final class UnmaskedBodies {
   private static final int PAGE_SIZE = 1000;
@@ -65,7 +65,7 @@ final class UnmaskedBodies {
             || trailerVerifier.isConfirmed(body, trailerChecksum)) {
           result = Result.MATCH;
         } else {
-          result = verifyDigest(body, path, expected);
+          result = verifyDigest(body, path, trailerChecksum, expected);
           if (result == Result.MATCH) {
             trailerVerifier.recordDigestMatch(body, trailerChecksum);
           }
@@ -92,7 +92,7 @@ final class UnmaskedBodies {
             == BlockChecksums.combineChecksums(trailer, body.sizeBytes());
   }
 
-  private static Result verifyDigest(BodyId body, Path path, ExpectedDigest expected)
+  private Result verifyDigest(BodyId body, Path path, long trailerChecksum, ExpectedDigest expected)
       throws IOException {
     Digest digest = Digest.ofHeader(expected.header());
     ByteBuffer buffer = ByteBuffer.allocate(4 * BlockChecksums.BLOCK_BYTES);
@@ -102,6 +102,10 @@ final class UnmaskedBodies {
         digest.updater().accept(reader.readNext(buffer));
       }
     } catch (IOException e) {
+      if (!trailerVerifier.hasIndependentCopy()
+          && trailerVerifier.verifyTrailer(body, trailerChecksum) != Result.MISMATCH) {
+        throw e;
+      }
       // The other blocks of a damaged file may be the only intact ones in the group.
       return Result.UNKNOWN;
     }

@@ -196,6 +196,21 @@ class UnmaskedBodyTest {
   }
 
   @Test
+  void singleNodeRefusesDamagedFileWhoseDigestCannotBeChecked() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1)) {
+      List<String> keys = writeBodies(cluster, List.of("opaque", computeMd5Etag(1)), 0);
+      List<Path> files = listFiles(cluster, 0);
+      copyWithDamage(files.get(0), files.get(1));
+
+      cluster.startAll();
+
+      assertThatThrownBy(
+              () -> cluster.getRange(0, cluster.getEntry(0, keys.get(1)).orElseThrow(), 0, 16))
+          .hasMessageContaining("checksum");
+    }
+  }
+
+  @Test
   void comparesFilesThatNoDigestVerifiesWithPeers() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3)) {
       List<String> keys =
