@@ -220,6 +220,16 @@ final class VersionBuilder {
       long version) {
     StagedTotals totals =
         ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
+
+    Long removedRowCount = null;
+    if (job.getPlan().mode().isRewrite()) {
+      removedRowCount =
+          RewriteChecker.countMatchedRows(
+              job, ranges, totals, manifests, version, !base.deleteManifests().isEmpty());
+    } else if (job.getPlan().mode() == WriteMode.APPEND
+        || !hasDeleteFiles(job.getTable(), base.head())) {
+      removedRowCount = countRemovedRows(job, base.head(), manifests, version);
+    }
     return new CommitResult(
         job.getId(),
         version,
@@ -227,10 +237,14 @@ final class VersionBuilder {
         totals.rowCount(),
         totals.fileCount(),
         totals.sizeBytes(),
-        job.getPlan().mode().isRewrite()
-            ? RewriteChecker.countMatchedRows(
-                job, ranges, totals, manifests, version, !base.deleteManifests().isEmpty())
-            : countRemovedRows(job, base.head(), manifests, version));
+        removedRowCount);
+  }
+
+  /** Only other engines write delete files, and only to a catalog's table. */
+  private static boolean hasDeleteFiles(Table table, @Nullable TableHead head) {
+    Snapshot snapshot =
+        head == null || !head.isInCatalog() ? null : head.metadata().currentSnapshot();
+    return snapshot != null && !snapshot.deleteManifests(table.getFileIo()).isEmpty();
   }
 
   private static long countRemovedRows(

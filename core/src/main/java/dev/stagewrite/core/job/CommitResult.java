@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A published version, and the rows and files that its job added.
  *
  * @param removedRowCount the rows of the previous version that the job replaced; null if release
- *     0.1.0 published it
+ *     0.1.0 published it, or if it replaced whole files of a table with delete files, whose live
+ *     rows are unknown
  * @param contentDigest identifies the added rows, in a form that the producer defines; null unless
  *     it stated one
  */
@@ -93,9 +94,10 @@ public record CommitResult(
                 "added-data-files",
                 String.valueOf(fileCount),
                 "added-files-size",
-                String.valueOf(sizeBytes),
-                REMOVED_ROW_COUNT_PROPERTY,
-                String.valueOf(requireNonNull(removedRowCount))));
+                String.valueOf(sizeBytes)));
+    if (removedRowCount != null) {
+      summary.put(REMOVED_ROW_COUNT_PROPERTY, removedRowCount.toString());
+    }
     if (contentDigest != null) {
       summary.put(CONTENT_DIGEST_PROPERTY, contentDigest);
     }

@@ -108,6 +108,21 @@ class CatalogCorrectionTest {
     }
   }
 
+  @Test
+  void overwriteDoesNotCountDeletedRowsAsRemoved() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Table table = createTable(catalog);
+      String rows = "SELECT range AS id, 0 AS amount FROM range(8)";
+      runJob(QueryRequest.of("first", LOCATION, rows, Map.of()));
+      assertThat(runJob(QueryRequest.of("second", LOCATION, rows, Map.of())).removedRowCount())
+          .isEqualTo(8);
+      deleteByEquality(table, 1);
+
+      assertThat(runJob(QueryRequest.of("third", LOCATION, rows, Map.of())).removedRowCount())
+          .isNull();
+    }
+  }
+
   /** The pages of {@code id} are large enough for a compaction to copy them otherwise. */
   @Test
   void compactionDecodesFilesWithDeletesOrAnEarlierPartitionSpec() throws Exception {
