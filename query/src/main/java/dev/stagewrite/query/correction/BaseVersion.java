@@ -9,6 +9,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ColumnBounds;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.query.encoder.FileOptions;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.exchange.ExchangeWriter;
@@ -23,8 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.util.PartitionMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ public final class BaseVersion {
             head.metadata(),
             head.metadata().currentSnapshot());
     for (Column column : source.getColumns()) {
-      if (Stream.of(RemovalSink.FILE_ID_COLUMN, BaseFile.PARTITION_COLUMN)
+      if (addInternalColumns(List.of()).stream()
+          .map(Column::name)
           .anyMatch(column.name()::equalsIgnoreCase)) {
         throw StagewriteException.ofInvalidInput(
             "Cannot replace files of table %s: its column name '%s' is reserved",
@@ -69,8 +71,13 @@ public final class BaseVersion {
    * of the fields {@code boundFieldIds}.
    */
   public Selection selectFiles(
-      Engine engine, List<InputFilter> filters, Rewrite rewrite, List<Integer> boundFieldIds) {
+      Engine engine,
+      List<InputFilter> filters,
+      Rewrite rewrite,
+      List<Integer> boundFieldIds,
+      Schema jobSchema) {
     PinnedInput input = source.pinInput(filters);
+    boolean hasLineage = FileOptions.hasRowLineage(head.metadata().formatVersion(), jobSchema);
     Map<Location, DataFile> entries = readEntries(new Rewrite(rewrite.filterJson(), boundFieldIds));
     if (!input.files().stream().map(InputFile::location).allMatch(entries::containsKey)) {
       // Iceberg's scan can prune more than the source does.
@@ -109,6 +116,9 @@ public final class BaseVersion {
         values.put(RemovalSink.FILE_ID_COLUMN, String.valueOf(idAndHash[0]));
         values.put(BaseFile.PARTITION_COLUMN, String.valueOf(partitionIndex));
         DataFile entry = requireNonNull(entries.get(file.location()));
+        if (hasLineage) {
+          values.putAll(RowLineage.getInheritedValues(entry));
+        }
         files.add(
             new BaseFile(
                 file.withPartitionValues(values),
@@ -123,16 +133,20 @@ public final class BaseVersion {
                     .toList()));
       }
     }
-    return new Selection(
+    PinnedInput base =
         input
-            .withColumns(addInternalColumns(input.columns()))
+            .withColumns(addFileColumns(input.columns()))
             .withFilters(List.of())
-            .withFiles(List.of()),
-        files);
+            .withFiles(List.of());
+    return new Selection(hasLineage ? RowLineage.addColumns(base) : base, files);
   }
 
-  /** Returns the columns that the stages see in a table with {@code tableColumns}. */
+  /** Returns the columns that the stages can see in a table with {@code tableColumns}. */
   static List<Column> addInternalColumns(List<Column> tableColumns) {
+    return RowLineage.appendColumns(addFileColumns(tableColumns));
+  }
+
+  private static List<Column> addFileColumns(List<Column> tableColumns) {
     List<Column> columns = new ArrayList<>(tableColumns);
     columns.add(new Column(RemovalSink.FILE_ID_COLUMN, "BIGINT"));
     columns.add(new Column(BaseFile.PARTITION_COLUMN, "INTEGER"));

@@ -155,7 +155,7 @@ public final class CorrectionPlanner {
     BaseVersion.Selection selection =
         base == null
             ? new BaseVersion.Selection(PinnedInput.ofIceberg(BASE, schema, List.of()), List.of())
-            : base.selectFiles(engine, filters, rewrite, rewrite.keyFieldIds());
+            : base.selectFiles(engine, filters, rewrite, rewrite.keyFieldIds(), schema);
     if (condition == null || scan != null) {
       Correction correction =
           createCorrection(head, query.definition(), selection, condition, keys);
@@ -196,7 +196,8 @@ public final class CorrectionPlanner {
             .limit(1)
             .map(SortField::sourceId)
             .toList();
-    BaseVersion.Selection selection = base.selectFiles(engine, filters, rewrite, sortFieldIds);
+    BaseVersion.Selection selection =
+        base.selectFiles(engine, filters, rewrite, sortFieldIds, schema);
     // The query planner divides a sorted group that fills several files, and all files for a new
     // order.
     Map<Boolean, List<List<BaseFile>>> groups =
@@ -216,7 +217,10 @@ public final class CorrectionPlanner {
             Optional.of(head),
             selection
                 .input()
-                .withColumns(base.getSource().getColumns())
+                .withColumns(
+                    RowLineage.isInInput(selection.input())
+                        ? RowLineage.appendColumns(base.getSource().getColumns())
+                        : base.getSource().getColumns())
                 .withFiles(BaseFile.toInputFiles(dividedFiles)));
     CorrectionStages stages =
         new CorrectionStages(
@@ -262,7 +266,7 @@ public final class CorrectionPlanner {
   private JobDefinition planCopy(Optional<TableHead> head, PinnedInput input) {
     JobDefinition query =
         sqlPlanner.defineJob(
-            request.withSql("SELECT * FROM " + BASE),
+            request.withSql("SELECT " + RowLineage.formatAllColumns(input) + " FROM " + BASE),
             head,
             Map.of(BASE, new FileListSource(input)));
     return input.files().isEmpty() ? query : addQuery(query);
@@ -400,7 +404,7 @@ public final class CorrectionPlanner {
         condition,
         keys,
         List.copyOf(new TreeSet<>(baseNames)),
-        selectList,
+        selectList + RowLineage.formatSelectItems(selection.input()),
         orderByClause.toString(),
         selection.files());
   }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.query.encoder.EncodedFile;
 import dev.stagewrite.query.encoder.FileOptions;
 import dev.stagewrite.query.encoder.PageCopier;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.apache.iceberg.MetadataColumns;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an attempt's rows as data files. */
@@ -75,7 +78,9 @@ final class TableOutput implements BatchSink {
     }
     ResultStream rows = query.prepareQuery(stage.sql());
     if (writer == null) {
-      writer = new ResultWriter(rows, options, this::addFile);
+      writer =
+          new ResultWriter(
+              rows, hasRowLineage(rows) ? options.withRowLineage() : options, this::addFile);
       if (copier != null) {
         writer.setPageCopier(copier);
       }
@@ -98,6 +103,17 @@ final class TableOutput implements BatchSink {
   public void finishOutput(long inputRowCount) {
     requireNonNull(writer).finishFiles();
     closeWriter();
+  }
+
+  /** Only the rows that a correction or a compaction copies have a lineage. */
+  private boolean hasRowLineage(ResultStream rows) {
+    JobPlan plan = job.getPlan();
+    return plan.mode().isRewrite()
+        && FileOptions.hasRowLineage(
+            TableProperties.getFormatVersion(plan.definition().writerProperties()),
+            options.spec().schema())
+        && rows.getColumns().stream()
+            .anyMatch(column -> column.name().equals(MetadataColumns.ROW_ID.name()));
   }
 
   private void closeWriter() {

@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * so that the query's scan needs no join, which could reorder its rows.
  */
 final class DeletedRows {
-  /** The column that {@link FileSelector} fills with each row's index in its file. */
-  static final String ROW_INDEX_NAME = "stagewrite_row_index";
 
   private static final String FILE_INDEX_NAME = "stagewrite_file_index";
   private static final String SCOPE_NAME = "stagewrite_scope";
@@ -186,7 +184,7 @@ final class DeletedRows {
             schema,
             dataFiles,
             new Column(FILE_INDEX_NAME, "INTEGER"),
-            new Column(ROW_INDEX_NAME, "BIGINT")),
+            new Column(PinnedInput.ROW_INDEX_COLUMN, "BIGINT")),
         dataSql ->
             useRows(
                 createKeyInput(

@@ -101,7 +101,7 @@ final class FileSelector {
 
   private Optional<GeneratedColumn> generateColumn(
       InputFile file, ParquetFooter footer, String name) {
-    if (name.equals(DeletedRows.ROW_INDEX_NAME)) {
+    if (name.equals(PinnedInput.ROW_INDEX_COLUMN)) {
       return Optional.of(
           conversions.addGeneratedColumn(name, copyName -> new SequenceColumn(copyName, 0, 1)));
     }

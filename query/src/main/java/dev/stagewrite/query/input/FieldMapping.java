@@ -64,6 +64,13 @@ public record FieldMapping(
         equalitySchemas);
   }
 
+  /** Returns a mapping that also has the top-level columns {@code addedNames}, by field id. */
+  public FieldMapping withAddedNames(Map<Integer, String> addedNames) {
+    Map<Integer, String> names = new TreeMap<>(namesById);
+    names.putAll(addedNames);
+    return new FieldMapping(names, idsByName, nestedPartitionIds, defaults, equalitySchemas);
+  }
+
   /** Refuses a file whose nested field would have to be filled in from its partition value. */
   public void checkNestedPartitionFields(InputFile file, List<SchemaElement> elements)
       throws IOException {

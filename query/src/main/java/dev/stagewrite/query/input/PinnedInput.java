@@ -36,6 +36,9 @@ public record PinnedInput(
   /** The name under which a check or an inspecting query sees its table. */
   public static final String TABLE_NAME = "t";
 
+  /** The name of a BIGINT column that a read fills with the position of each row in its file. */
+  public static final String ROW_INDEX_COLUMN = "stagewrite_row_index";
+
   /** Describes a Parquet input without truncated columns. */
   public PinnedInput(
       String name,
@@ -106,6 +109,12 @@ public record PinnedInput(
         credentialSource,
         truncatedColumns,
         textFormat);
+  }
+
+  /** Returns the same input with another field mapping. */
+  public PinnedInput withFieldMapping(FieldMapping mapping) {
+    return new PinnedInput(
+        name, columns, files, filters, mapping, credentialSource, truncatedColumns, textFormat);
   }
 
   /** Returns the same input with other filters. */

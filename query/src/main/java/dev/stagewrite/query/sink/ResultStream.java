@@ -36,7 +36,7 @@ public final class ResultStream implements AutoCloseable {
     }
   }
 
-  List<SqlType.Field> getColumns() {
+  public List<SqlType.Field> getColumns() {
     try {
       ResultSetMetaData metadata = statement.getMetaData();
       List<SqlType.Field> columns = new ArrayList<>();

@@ -8,10 +8,15 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.inspect.TableVerifier;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Comparator;
@@ -44,6 +49,7 @@ class CorrectionTest {
         CASE WHEN range % 9 > 0 THEN range * 0.25 END::DECIMAL(12, 2) AS amount, {'legs': [range, 1]} AS route
       FROM range(600)""";
 
+  @TempDir private Path downloadDirectory;
   private QueryFixture fixture;
   private QueryRequest template;
   private Table table;
@@ -349,6 +355,71 @@ class CorrectionTest {
         () -> fixture.openJob(template.withUpsertKeys(List.of("route"))),
         ErrorCode.INVALID_INPUT,
         "'route'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiedRowsKeepTheirLineage(boolean isPartitioned) {
+    runJob(
+        createRequest(
+                "SELECT range AS id, range // 10000 AS day, md5(range::VARCHAR) AS note FROM range(30000)")
+            .withTargetFileSizeBytes(100_000)
+            .withPartitionBy(isPartitioned ? List.of("day") : List.of())
+            .withProperties(Map.of("format-version", "3")));
+    fixture.executeSql("CREATE TABLE lineage AS " + formatLineageQuery());
+
+    for (QueryRequest request :
+        List.of(
+            QueryRequest.ofDelete("delete", template.table(), "id = 3"),
+            QueryRequest.ofCompaction("compact", template.table()),
+            QueryRequest.ofCompaction("sort", template.table()).withSortBy("note"),
+            createRequest("SELECT 5 AS id, 0 AS day, 'new' AS note")
+                .withUpsertKeys(List.of("id")))) {
+      Set<String> files = listFiles();
+      runJob(request);
+
+      assertThat(listFiles().containsAll(files)).as(request.jobId()).isFalse();
+      assertThat(
+              fixture.queryColumn(
+                  "SELECT id FROM (FROM (" + formatLineageQuery() + ") EXCEPT FROM lineage)"))
+          .as(request.jobId())
+          .isEqualTo(request.keys().isEmpty() ? List.of() : List.of("5"));
+    }
+    assertThat(
+            new TableVerifier(fixture.getEnvironment())
+                .verifyTable(template.table(), null, true)
+                .requireValid()
+                .rowCount())
+        .isEqualTo(29_999);
+  }
+
+  /** Applies the inheritance rules of the Iceberg specification to each data file. */
+  private String formatLineageQuery() {
+    TableMetadata metadata = table.loadHead().metadata();
+    return String.join(
+        " UNION ALL ",
+        SnapshotFiles.mapDataFiles(
+            table.getEnvironment(),
+            metadata,
+            metadata.currentSnapshot(),
+            file ->
+                """
+     SELECT id, coalesce(_row_id, %d + file_row_number) AS row_id, coalesce(_last_updated_sequence_number, %d) AS sequence_number
+     FROM (FROM read_parquet('%s', file_row_number = true)
+       UNION ALL BY NAME SELECT 0 AS _row_id, 0 AS _last_updated_sequence_number WHERE false)"""
+                    .formatted(
+                        file.firstRowId(),
+                        file.dataSequenceNumber(),
+                        downloadFile(Location.parse(file.location())))));
+  }
+
+  private Path downloadFile(Location location) {
+    try {
+      return Files.write(
+          downloadDirectory.resolve(location.getName()), table.getStore().readObject(location));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private QueryRequest createRequest(String sql) {
