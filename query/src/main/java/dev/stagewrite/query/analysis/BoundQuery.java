@@ -64,14 +64,18 @@ public final class BoundQuery {
   }
 
   /**
-   * Returns whether the query refers to a column of a scanned input by name: with other column
-   * names, it does not bind or has another plan.
+   * Returns whether the query refers by name to one of {@code columnNames} of an input: with other
+   * column names, it does not bind or has another plan.
    */
-  public boolean usesColumnNames(String inputName) {
+  public boolean usesColumnNames(String inputName, Set<String> columnNames) {
     List<Column> columns = requireNonNull(scannedInputs.get(inputName));
     List<Column> renamedColumns =
         IntStream.range(0, columns.size())
-            .mapToObj(index -> new Column("stagewrite_unnamed_" + index, columns.get(index).type()))
+            .mapToObj(
+                index ->
+                    !columnNames.contains(columns.get(index).name())
+                        ? columns.get(index)
+                        : new Column("stagewrite_unnamed_" + index, columns.get(index).type()))
             .toList();
     createTable(inputName, renamedColumns);
     BoundPlan renamedPlan = BoundPlan.bindSql(engine, statement.sql());

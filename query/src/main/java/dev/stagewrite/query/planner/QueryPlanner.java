@@ -38,6 +38,7 @@ import dev.stagewrite.query.source.InputLocator;
 import dev.stagewrite.query.source.InputResolver;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.ReadOptions;
+import dev.stagewrite.query.source.TextSettings;
 import dev.stagewrite.query.source.TruncatedSource;
 import java.util.HashSet;
 import java.util.List;
@@ -184,7 +185,7 @@ public final class QueryPlanner {
             environment,
             locator.withOutputTable(identity),
             engine,
-            request.csvOptions(),
+            new TextSettings(request.csvOptions(), request.jsonOptions(), request.timeZone()),
             new ReadOptions(keepsNanoseconds, column -> false));
     Map<String, InputSource> sources =
         resolver.openInputs(request.inputs(), request.inputVersions());
@@ -200,8 +201,14 @@ public final class QueryPlanner {
     SelectStatement statement = query.getStatement();
     sources.keySet().retainAll(query.getScannedInputs());
     checkSplitInput(request, sources.keySet());
-    Schema resultSchema = OutputTypes.toSchema(engine, statement.sql(), keepsNanoseconds);
-    checkCsvHeaders(query, sources, resultSchema, head);
+    Set<String> tableNames =
+        head.map(table -> listColumnNames(table.metadata().schema())).orElse(Set.of());
+    Schema resultSchema =
+        CsvSource.assignTextTypes(
+            sources.values(),
+            OutputTypes.toSchema(engine, statement.sql(), keepsNanoseconds),
+            tableNames);
+    checkCsvHeaders(query, sources, resultSchema, tableNames);
     TableDefinition table =
         CsvSource.explainEmptyColumns(
             sources.values(),
@@ -306,14 +313,14 @@ public final class QueryPlanner {
       BoundQuery query,
       Map<String, InputSource> sources,
       Schema resultSchema,
-      Optional<TableHead> head) {
+      Set<String> tableNames) {
     sources.forEach(
         (name, source) -> {
           if (source instanceof CsvSource csv) {
             csv.checkHeader(
-                () -> query.usesColumnNames(name),
+                columnNames -> query.usesColumnNames(name, columnNames),
                 listColumnNames(resultSchema),
-                head.map(table -> listColumnNames(table.metadata().schema())).orElse(Set.of()));
+                tableNames);
           }
         });
   }

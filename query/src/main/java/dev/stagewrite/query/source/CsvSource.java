@@ -28,7 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -140,14 +140,14 @@ public final class CsvSource implements InputSource {
    * @param tableNames the column names of the existing output table
    */
   public void checkHeader(
-      BooleanSupplier usesColumnNames, Set<String> resultNames, Set<String> tableNames) {
+      Predicate<Set<String>> usesColumnNames, Set<String> resultNames, Set<String> tableNames) {
     List<String> names = schema.columns().stream().map(Column::name).toList();
     TextSchema.HeaderEvidence evidence = schema.header();
     if (evidence == TextSchema.HeaderEvidence.CERTAIN
         || (resultNames.containsAll(names)
             && (evidence == TextSchema.HeaderEvidence.WORDS_ABOVE_VALUES
                 || tableNames.containsAll(names)))
-        || usesColumnNames.getAsBoolean()) {
+        || usesColumnNames.test(Set.copyOf(names))) {
       return;
     }
     throw StagewriteException.ofInvalidInput(

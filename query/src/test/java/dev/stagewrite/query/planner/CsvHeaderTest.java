@@ -112,6 +112,16 @@ class CsvHeaderTest extends QueryTestBase {
   }
 
   @Test
+  void ignoresNamesOfColumnsThatAreNotInTheFile() {
+    fixture.addCsvInput("ports", ROWS);
+    QueryRequest request =
+        fixture
+            .createRequest(COUNT_SQL + " GROUP BY file")
+            .withCsvOptions(Map.of("ports", List.of("filename-column=file")));
+    assertThatThrownBy(() -> fixture.openJob(request)).hasMessageContaining("a header or data");
+  }
+
+  @Test
   void acceptsHeaderThatNamesTheColumnsOfTheExistingTable() {
     fixture.addCsvInput("ports", "Port,Country\n" + ROWS);
     QueryRequest first = fixture.createRequest("SELECT Port, Country FROM ports");

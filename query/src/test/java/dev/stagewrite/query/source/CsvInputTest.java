@@ -61,6 +61,7 @@ class CsvInputTest extends InputTestBase {
         "2027-01-13 9:05 UTC|2027-01-13T10:00:00.9999990-0100",
         "TIMESTAMP WITH TIME ZONE|2027-01-13 16:30:00.999999+05:30");
     assertMaximum("9-Mar-27|10-Apr-27", "DATE|2027-04-10");
+    assertMaximum("False|TRUE", "BOOLEAN|true");
     assertMaximum("9:05|10:00", "TIME|10:00:00");
     assertMaximum("1.2.10|10.20.30", "VARCHAR|10.20.30");
   }

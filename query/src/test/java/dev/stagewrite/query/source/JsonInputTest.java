@@ -44,13 +44,15 @@ class JsonInputTest extends TextTestBase {
     assertColumn(
         "[1234567890123456.78,null]|[]", "DECIMAL(18,2)[]", "[1234567890123456.78, NULL]", "[]");
     assertColumn(
-        "1234567890123456.78|'é'|{'a': [1.10]}|true",
+        "1234567890123456.78|['é']|{'a': [1.10]}|true",
         "JSON",
         "1234567890123456.78",
-        "\"é\"",
+        "[\"é\"]",
         "{\"a\": [1.10]}",
         "true");
-    PinnedInput input = pinLines("{'v':{'a':[1234567890123456.78,'x']}}");
+    String mixed = "{'v':{'a':[1234567890123456.78,'x']}}";
+    assertInvalid(() -> pinLines(mixed), "both numbers and strings", "t.type.v=STRUCT(");
+    PinnedInput input = pinLines(mixed, "type.v=STRUCT(a JSON[])");
     assertThat(
             fixture.readRows(input, Set.of("v"), "SELECT v.a[1] AS first, v.a[2] AS second FROM t"))
         .containsExactly("1234567890123456.78|\"x\"");

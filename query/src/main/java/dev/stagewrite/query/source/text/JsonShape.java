@@ -19,12 +19,14 @@ import dev.stagewrite.query.type.SqlTypes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values that a sample of JSON lines has at one path, from which their type follows. */
@@ -79,15 +81,31 @@ final class JsonShape {
           options.formatTypeArgument("COLUMN", "TYPE"));
     }
     List<Column> columns = new ArrayList<>();
+    Map<String, String> ambiguities = new HashMap<>();
     rows.fields.forEach(
-        (name, shape) ->
-            columns.add(
-                new Column(
-                    name,
-                    options
-                        .findType(name)
-                        .orElseGet(() -> shape.inferType(sampler.isComplete())))));
-    return new TextSchema(columns, Map.of(), Map.of(), TextSchema.HeaderEvidence.CERTAIN);
+        (name, shape) -> {
+          SqlType type =
+              options.findType(name).orElseGet(() -> shape.inferType(sampler.isComplete()));
+          columns.add(new Column(name, type));
+          if (options.findType(name).isEmpty() && shape.mixesNumbersAndStrings()) {
+            ambiguities.put(
+                name,
+                "Column '%s' of JSON input '%s' is ambiguous: it has both numbers and strings, which would be compared as text. Declare a numeric type, or keep the original values with %s"
+                    .formatted(
+                        name,
+                        options.inputName(),
+                        options.formatTypeArgument(
+                            name, type.toString().replace(SqlType.NULL.toString(), "JSON"))));
+          }
+        });
+    return new TextSchema(columns, ambiguities, Map.of(), TextSchema.HeaderEvidence.CERTAIN);
+  }
+
+  private boolean mixesNumbersAndStrings() {
+    return (kinds.contains(Kind.NUMBER) && kinds.contains(Kind.STRING))
+        || (kinds.size() == 1
+            && Stream.concat(fields.values().stream(), Stream.ofNullable(element))
+                .anyMatch(JsonShape::mixesNumbersAndStrings));
   }
 
   private static JsonShape samplePart(TextSampler sampler, TextFile file) {

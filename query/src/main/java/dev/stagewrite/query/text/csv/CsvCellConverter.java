@@ -69,6 +69,7 @@ public final class CsvCellConverter {
           case INTEGER, BIGINT, DECIMAL, DOUBLE -> List.of(ValueFormat.POINT, ValueFormat.COMMA);
           case DATE, TIMESTAMP, TIMESTAMPTZ ->
               List.of(ValueFormat.YMD, ValueFormat.DMY, ValueFormat.MDY);
+          case BOOLEAN -> List.of(ValueFormat.BOOLEAN);
           case TIME -> List.of(ValueFormat.TIME);
           default -> List.of();
         };
