@@ -1,5 +1,6 @@
 package dev.stagewrite.query.parquet;
 
+import dev.stagewrite.query.type.SqlType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.TimeUnit;
@@ -21,14 +23,18 @@ import org.jspecify.annotations.Nullable;
  * @param durationScale the number of fractional digits of a duration's seconds; otherwise null
  * @param hasTimeZone null unless the field is a timestamp
  * @param hasNanoseconds whether the field is a timestamp in nanoseconds
+ * @param isTime whether the field is a time of day, which has no time zone in Arrow
+ * @param wideIntegerKind null unless the field is one of Polars' integers of 128 bits
  */
 record ArrowField(
     String name,
     @Nullable Integer durationScale,
     @Nullable Boolean hasTimeZone,
     boolean hasNanoseconds,
+    boolean isTime,
+    SqlType.@Nullable Kind wideIntegerKind,
     List<ArrowField> children) {
-  static final ArrowField UNKNOWN = new ArrowField("", null, null, false, List.of());
+  static final ArrowField UNKNOWN = new ArrowField("", null, null, false, false, null, List.of());
 
   private static final int CONTINUATION_MARKER = -1;
 
@@ -40,7 +46,8 @@ record ArrowField(
         buffer.position(2 * Integer.BYTES);
       }
       Schema schema = (Schema) Message.getRootAsMessage(buffer).header(new Schema());
-      return new ArrowField("", null, null, false, decodeFields(schema.fieldsVector(), 0));
+      return new ArrowField(
+          "", null, null, false, false, null, decodeFields(schema.fieldsVector(), 0));
     } catch (RuntimeException e) {
       // FlatBuffers does not validate its input.
       throw new IOException("its ARROW:schema metadata is malformed", e);
@@ -65,9 +72,20 @@ record ArrowField(
                   : null,
               field.typeType() == Type.Timestamp
                   && ((Timestamp) field.type(new Timestamp())).unit() == TimeUnit.NANOSECOND,
+              field.typeType() == Type.Time,
+              findWideIntegerKind(field),
               decodeFields(field.childrenVector(), depth + 1)));
     }
     return decoded;
+  }
+
+  private static SqlType.@Nullable Kind findWideIntegerKind(Field field) {
+    if (field.typeType() == Type.Int
+        && field.type(new Int()) instanceof Int type
+        && type.bitWidth() == 2 * Long.SIZE) {
+      return type.isSigned() ? SqlType.Kind.HUGEINT : SqlType.Kind.UHUGEINT;
+    }
+    return null;
   }
 
   ArrowField getChild(int index) {

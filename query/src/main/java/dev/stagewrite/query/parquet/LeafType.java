@@ -6,6 +6,8 @@ import dev.stagewrite.query.type.SqlType.Kind;
 import dev.stagewrite.query.type.SqlTypes;
 import java.math.BigDecimal;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
@@ -36,13 +38,25 @@ public record LeafType(
   private static final int MICROS = 6;
   private static final int NANOS = 9;
   private static final int INT96_BYTES = 12;
+  private static final int INT128_BYTES = 16;
   private static final int EPOCH_JULIAN_DAY = 2_440_588;
 
   static LeafType of(SchemaElement element, ArrowField arrow, WriterMetadata writer) {
     SchemaElement annotations = LeafAnnotations.normalizeLeaf(element);
+    LogicalType logical = annotations.getLogicalType();
+    if (logical != null && logical.isSetTIME() && (arrow.isTime() || writer.isFromArrowCpp())) {
+      // Up to release 21, pyarrow marks every time as UTC, although Arrow's times have no zone.
+      annotations.setLogicalType(
+          LogicalType.TIME(logical.getTIME().deepCopy().setIsAdjustedToUTC(false)));
+    }
     SqlType type =
         LeafAnnotations.isUnknown(element) ? UNSUPPORTED : LeafAnnotations.getType(annotations);
     int timeScale = findTimeScale(annotations);
+    if (type.getKind() == Kind.BLOB
+        && annotations.getType_length() == INT128_BYTES
+        && arrow.wideIntegerKind() != null) {
+      return new LeafType(annotations, SqlType.of(arrow.wideIntegerKind()), timeScale, null);
+    }
     if (type.equals(SqlType.BIGINT) && arrow.durationScale() != null) {
       return new LeafType(annotations, SqlType.of(Kind.INTERVAL), arrow.durationScale(), null);
     }
@@ -103,6 +117,9 @@ public record LeafType(
 
   /** Returns whether {@link #formatValue} computes the value from the stored number. */
   boolean needsConversion(SqlType target) {
+    if (isInt128()) {
+      return target.getKind() != Kind.BLOB;
+    }
     return switch (target.getKind()) {
       case TIMESTAMP, TIMESTAMPTZ ->
           legacyTimeZone != null
@@ -158,6 +175,12 @@ public record LeafType(
     if (!needsConversion(target)) {
       return value;
     }
+    if (isInt128()) {
+      // Polars stores the least significant byte first, and a BIT starts with the most significant.
+      return IntStream.iterate(INT128_BYTES, index -> index > 0, index -> index - 1)
+          .mapToObj(index -> "array_slice(%1$s, %2$s, %2$s)".formatted(value, index))
+          .collect(Collectors.joining(" || ", "(", ")::BIT::" + type));
+    }
     if (getKind() == Kind.DATE) {
       return "(DATE '1970-01-01' + " + LegacyCalendar.formatDays(value) + ")";
     }
@@ -196,6 +219,10 @@ public record LeafType(
         ? "(CASE %1$s WHEN %2$s THEN 'infinity'::%3$s WHEN -%2$s THEN '-infinity'::%3$s ELSE %4$s END)"
             .formatted(number, Long.MAX_VALUE, typeName, finite)
         : finite;
+  }
+
+  private boolean isInt128() {
+    return getKind() == Kind.HUGEINT || getKind() == Kind.UHUGEINT;
   }
 
   private boolean isNanosecondInt96() {

@@ -101,6 +101,11 @@ public final class ParquetFooter {
                         : readBytes(start, count))
             .orElse(null);
     metadata = parseMetadata(footer.slice(0, length));
+    if (metadata.getNum_rows() == 0) {
+      // Early releases of parquet-rs state no total.
+      metadata.setNum_rows(
+          metadata.getRow_groups().stream().mapToLong(RowGroup::getNum_rows).sum());
+    }
     writerMetadata = new WriterMetadata(metadata);
     fields = SchemaReader.listFields(metadata.getSchema(), writerMetadata);
     checkRowGroups(offset);

@@ -22,6 +22,7 @@ public final class WriterMetadata {
 
   private final Map<String, String> properties = new HashMap<>();
   private final long rowCount;
+  private final String createdBy;
   private final JsonNode pandas;
 
   WriterMetadata(FileMetaData metadata) throws IOException {
@@ -31,11 +32,17 @@ public final class WriterMetadata {
       }
     }
     rowCount = metadata.getNum_rows();
+    createdBy = Objects.toString(metadata.getCreated_by(), "");
     String json = properties.get("pandas");
     pandas =
         json == null
             ? MissingNode.getInstance()
             : Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).readTree(json);
+  }
+
+  /** Returns whether the library of pyarrow wrote the file, with or without an Arrow schema. */
+  boolean isFromArrowCpp() {
+    return createdBy.startsWith("parquet-cpp");
   }
 
   boolean isFromSpark() {

@@ -3,6 +3,7 @@ package dev.stagewrite.query.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.flatbuffers.FlatBufferBuilder;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -24,6 +25,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.Schema;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -199,5 +204,14 @@ final class InputFixture implements AutoCloseable {
   @Override
   public void close() {
     engine.close();
+  }
+
+  /** Returns the footer metadata of an Arrow schema with {@code fields}. */
+  static Map<String, String> encodeArrowSchema(FlatBufferBuilder builder, int... fields) {
+    int schema =
+        Schema.createSchema(builder, (short) 0, Schema.createFieldsVector(builder, fields), 0, 0);
+    builder.finishSizePrefixed(
+        Message.createMessage(builder, (short) 4, MessageHeader.Schema, schema, 0, 0));
+    return Map.of("ARROW:schema", Base64.getEncoder().encodeToString(builder.sizedByteArray()));
   }
 }

@@ -13,7 +13,6 @@ import dev.stagewrite.query.input.PinnedInput;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +23,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
-import org.apache.arrow.flatbuf.Message;
-import org.apache.arrow.flatbuf.MessageHeader;
-import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.TimeUnit;
 import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
@@ -201,11 +197,7 @@ class WriterMetadataTest extends InputTestBase {
                     Field.createField(
                         builder, builder.createString(name), true, typeId, typeOffset, 0, 0, 0))
             .toArray();
-    int schema =
-        Schema.createSchema(builder, (short) 0, Schema.createFieldsVector(builder, fields), 0, 0);
-    builder.finishSizePrefixed(
-        Message.createMessage(builder, (short) 4, MessageHeader.Schema, schema, 0, 0));
-    return Map.of("ARROW:schema", Base64.getEncoder().encodeToString(builder.sizedByteArray()));
+    return InputFixture.encodeArrowSchema(builder, fields);
   }
 
   @Test
