@@ -6,6 +6,7 @@ import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.ObjectStore.Depth;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.core.storage.StoredObject;
@@ -172,8 +173,8 @@ public final class SimulatedStore implements ObjectStore {
   }
 
   @Override
-  public Duration getListingStaleness(Location prefix) {
-    return Duration.ZERO;
+  public Optional<Duration> findListingStaleness(Location prefix) {
+    return Optional.of(Duration.ZERO);
   }
 
   /** Returns the number of the request. */

@@ -5,6 +5,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
@@ -105,8 +107,8 @@ final class SimulatedNetwork {
             }
 
             @Override
-            public Duration getListingStaleness(Location prefix) {
-              return listingStaleness;
+            public Optional<Duration> findListingStaleness(Location prefix) {
+              return Optional.of(listingStaleness);
             }
           };
       InstantSource time = () -> Instant.ofEpochSecond(1_800_000_000L, nowNanos);

@@ -11,6 +11,7 @@ import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -396,7 +397,7 @@ public final class Job {
   }
 
   static Location getAttachmentLocation(Location planPrefix, String name) {
-    return planPrefix.resolve("attachment-" + name);
+    return TableLayout.getAttachment(planPrefix, name);
   }
 
   private static <T> T readChecked(

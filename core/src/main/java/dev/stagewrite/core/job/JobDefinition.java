@@ -132,6 +132,20 @@ public record JobDefinition(
         newRewrite);
   }
 
+  /** Returns a copy that stores {@code newAttachments} with its plan. */
+  public JobDefinition withAttachments(Map<String, Payload> newAttachments) {
+    return new JobDefinition(
+        mode,
+        definition,
+        readsTable,
+        isDeterministic,
+        stages,
+        producer,
+        newAttachments,
+        properties,
+        rewrite);
+  }
+
   /** Returns the batch descriptions of all stages. */
   public List<?> batchInputs() {
     return stages.stream().flatMap(stage -> stage.batchInputs().stream()).toList();

@@ -101,4 +101,8 @@ final class Deleter {
       failures.add(failure);
     }
   }
+
+  boolean isDryRun() {
+    return isDryRun;
+  }
 }

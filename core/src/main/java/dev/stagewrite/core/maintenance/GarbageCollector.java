@@ -367,6 +367,13 @@ public final class GarbageCollector {
                       objects.stream().filter(object -> isGarbage.test(object.location())).toList();
                   if (!garbage.isEmpty()) {
                     evidence.validator().validateJob(jobId, state);
+                    Location inventory =
+                        TableLayout.getAttachment(planPrefix, TableLayout.INVENTORY_NAME);
+                    if (!deleter.isDryRun()
+                        && garbage.stream()
+                            .anyMatch(object -> object.location().equals(inventory))) {
+                      InventoryKeeper.keepInventory(table, table, jobId, state);
+                    }
                     deleter.deleteObjects(garbage);
                   }
                 }));

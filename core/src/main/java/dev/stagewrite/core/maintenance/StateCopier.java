@@ -56,6 +56,7 @@ record StateCopier(
           if (result != null
               && head.findSnapshot(result.version()).isEmpty()
               && !(existingNames.contains(copy.getName()) && targetStates.containsKey(jobId))) {
+            InventoryKeeper.keepInventory(source, target, jobId, state);
             writeCopy.accept(copy, state.toCommitted(result, head.metadata().uuid()).toExpired());
           }
           if (targetStates.containsKey(jobId) && !state.equals(targetStates.get(jobId))) {

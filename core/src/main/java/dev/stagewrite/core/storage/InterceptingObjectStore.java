@@ -1,5 +1,6 @@
 package dev.stagewrite.core.storage;
 
+import dev.stagewrite.core.storage.ObjectStore.Depth;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -101,7 +102,7 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
-  public Duration getListingStaleness(Location prefix) {
-    return intercept(Operation.GET_STALENESS, prefix, store -> store.getListingStaleness(prefix));
+  public Optional<Duration> findListingStaleness(Location prefix) {
+    return intercept(Operation.GET_STALENESS, prefix, store -> store.findListingStaleness(prefix));
   }
 }

@@ -336,8 +336,8 @@ public final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
-  public Duration getListingStaleness(Location prefix) {
-    return Duration.ZERO;
+  public Optional<Duration> findListingStaleness(Location prefix) {
+    return Optional.of(Duration.ZERO);
   }
 
   /** As on S3, a prefix exists only while something is stored below it. */

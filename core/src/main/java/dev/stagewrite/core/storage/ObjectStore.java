@@ -104,8 +104,16 @@ public interface ObjectStore {
   /** Discards an incomplete upload, if it still exists. */
   void abortUpload(IncompleteUpload upload);
 
-  /** Returns the time after which a listing of {@code prefix} is certain to reflect a write. */
-  Duration getListingStaleness(Location prefix);
+  /** Returns the time after which a listing of {@code prefix} reflects a write, if it is known. */
+  Optional<Duration> findListingStaleness(Location prefix);
+
+  /**
+   * As {@link #findListingStaleness}, for callers to which a stale listing costs no row. An unknown
+   * bound is taken as ten seconds, which is long for a store and short for a cleanup.
+   */
+  default Duration getListingStaleness(Location prefix) {
+    return findListingStaleness(prefix).orElse(Duration.ofSeconds(10));
+  }
 
   /**
    * Returns whether {@code location} is a good name for the object with {@code ordinal}. Objects

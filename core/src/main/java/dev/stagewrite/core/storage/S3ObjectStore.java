@@ -2,6 +2,7 @@ package dev.stagewrite.core.storage;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.ObjectStore.Depth;
 import dev.stagewrite.core.storage.S3Settings.UploadChecksum;
 import java.io.EOFException;
 import java.io.IOException;
@@ -319,14 +320,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public Duration getListingStaleness(Location prefix) {
+  public Optional<Duration> findListingStaleness(Location prefix) {
 
     return transport
         .sendCall(
             S3Call.ofBucket("HEAD", prefix).expectStatuses(403, 404),
             (response, body) ->
                 response.containsHeader(STALENESS_HEADER)
-                    ? Duration.ofMillis(Long.parseLong(getHeader(response, STALENESS_HEADER)))
+                    ? Optional.of(
+                        Duration.ofMillis(Long.parseLong(getHeader(response, STALENESS_HEADER))))
                     : settings.listingStaleness())
         .orElseGet(
             () -> {

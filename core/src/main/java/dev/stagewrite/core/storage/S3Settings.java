@@ -21,7 +21,8 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
  *
  * @param endpoints equivalent endpoints of one store; empty for AWS
  * @param trustedCertificates a PEM file that replaces the JVM's trust store
- * @param listingStaleness the staleness bound of a store that advertises none
+ * @param listingStaleness the staleness bound of a store that advertises none, if the operator has
+ *     stated it
  * @param stallTimeout how long the first attempt of a request may make no progress; it grows after
  *     timeouts
  * @param retryTimeout no attempt starts later than this after the first has failed; zero allows one
@@ -34,10 +35,13 @@ public record S3Settings(
     AwsCredentialsProvider credentials,
     @Nullable Path trustedCertificates,
     UploadChecksum checksum,
-    Duration listingStaleness,
+    Optional<Duration> listingStaleness,
     Duration stallTimeout,
     Duration retryTimeout,
     long maximumPutBytes) {
+  /** The environment variable of {@link #listingStaleness}. */
+  public static final String LISTING_STALENESS_VARIABLE = "STAGEWRITE_S3_LISTING_STALENESS_MS";
+
   private static final Pattern AWS_HOST =
       Pattern.compile(
           "(?!.*\\.elb\\.(?:[^.]+\\.)?amazonaws)(.+\\.)?s3[.-].*(?<=\\.)amazonaws\\.com(\\.cn)?");
@@ -86,7 +90,8 @@ public record S3Settings(
                 () ->
                     StagewriteException.ofInvalidInput(
                         "STAGEWRITE_S3_CHECKSUM must be crc32c or md5, but is '%s'", checksum)),
-        readMillis(variables, "STAGEWRITE_S3_LISTING_STALENESS_MS", 10_000),
+        findVariable(variables, LISTING_STALENESS_VARIABLE)
+            .map(unused -> readMillis(variables, LISTING_STALENESS_VARIABLE, 0)),
         // A short timeout pays off only when another endpoint can take over.
         readMillis(
             variables, "STAGEWRITE_S3_STALL_TIMEOUT_MS", endpoints.size() > 1 ? 1500 : 10_000),

@@ -2,6 +2,7 @@ package dev.stagewrite.core.storage;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.ObjectStore.Depth;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -344,9 +345,9 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public Duration getListingStaleness(Location prefix) {
+  public Optional<Duration> findListingStaleness(Location prefix) {
     if (settings.endpoints().stream().allMatch(S3Settings::isAws)) {
-      return Duration.ZERO;
+      return Optional.of(Duration.ZERO);
     }
     return transport
         .sendCall(
@@ -362,7 +363,7 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
                     .sdkHttpResponse()
                     .firstMatchingHeader(S3ObjectStore.STALENESS_HEADER)
                     .map(millis -> Duration.ofMillis(Long.parseLong(millis)))
-                    .orElse(settings.listingStaleness()))
+                    .or(settings::listingStaleness))
         .orElseGet(
             () -> {
               // A listing names the cause, or shows that the key may list only this prefix.

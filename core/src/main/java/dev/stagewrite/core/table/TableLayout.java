@@ -23,6 +23,9 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
   /** Until a first copy has a pointer, an ABORTED state with this id marks it as a table. */
   public static final String COPY_MARKER_JOB_ID = INSPECTION_JOB_PREFIX + "copy";
 
+  /** The attachment in which a query job records its inputs. It outlives a committed plan. */
+  public static final String INVENTORY_NAME = "inventory";
+
   private static final String METADATA_SUFFIX = ".metadata.json";
   private static final Pattern JOB_ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
@@ -164,6 +167,21 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
   /** Returns the prefix of one plan of a job. */
   public Location getPlanPrefix(String jobId, String planId) {
     return getJobPrefix(jobId).resolve("plans/" + planId);
+  }
+
+  /** Returns the key of a file that is stored with the plan at {@code planPrefix}. */
+  public static Location getAttachment(Location planPrefix, String name) {
+    return planPrefix.resolve("attachment-" + name);
+  }
+
+  /** Returns the key of the inventory of a plan's inputs. */
+  public Location getInventory(String jobId, String planId) {
+    return getAttachment(getPlanPrefix(jobId, planId), INVENTORY_NAME);
+  }
+
+  /** Returns the key to which cleanup moves the inventory of a job whose version has expired. */
+  public Location getExpiredInventory(String jobId, String planId) {
+    return getStatesPrefix().resolve(jobId + "/" + INVENTORY_NAME + "-" + planId);
   }
 
   /** Returns the prefix of a job's stage records. */

@@ -105,7 +105,7 @@ class AwsBehaviorTest {
         },
         null,
         S3Settings.UploadChecksum.CRC32C,
-        Duration.ZERO,
+        Optional.of(Duration.ZERO),
         stallTimeout,
         Duration.ofSeconds(20),
         1L << 30);

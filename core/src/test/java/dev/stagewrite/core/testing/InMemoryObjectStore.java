@@ -5,6 +5,7 @@ import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.ObjectStore.Depth;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.core.storage.StorageErrors;
@@ -126,8 +127,8 @@ public final class InMemoryObjectStore implements ObjectStore {
   public void abortUpload(IncompleteUpload upload) {}
 
   @Override
-  public Duration getListingStaleness(Location prefix) {
-    return Duration.ZERO;
+  public Optional<Duration> findListingStaleness(Location prefix) {
+    return Optional.of(Duration.ZERO);
   }
 
   private static ObjectInfo describeObject(Location location, StoredObject object) {
