@@ -5,7 +5,7 @@ A model that did not write the code listed 14 at c601b19. Only 4, 5, 6 and 13 na
 | # | Contradiction | Resolution |
 |---|---|---|
 | 1 | No listing decides the batches, but a prefix input is listed | The first is about staged batches. The pages say so |
-| 2 | No value is lost, but nanoseconds were truncated | [Fixed](bug-truncated-nanoseconds.md) |
+| 2 | No value is lost, but nanoseconds were truncated | [Fixed](bugs/truncated-nanoseconds.md) |
 | 3 | `job run-batch` restarts stages, but may not write states | That batch needs the coordinator's permissions |
 | 4 | Statistics never skip a row, but a caller's metrics are trusted | An assumption of the promise: the committer does not read data files |
 | 5 | A corrupt input fails, but a skipped page is not decoded | No row of such a page reaches the result, and its checksum is verified |

@@ -26,4 +26,4 @@ restored. The others were as strict as before, or had asserted the bug.
 200 s under kills, pauses, partitions and disk faults. Its checker found no violation in 419 jobs, 328 versions and 1,685 reads. The load has
 no catalog table, Spark writer or TLS.
 
-**Later.** The shifted value was [fixed](bug-columns-replacement-lost.md). The README lists what is still open.
+**Later.** The shifted value was [fixed](bugs/columns-replacement-lost.md). The README lists what is still open.
