@@ -127,7 +127,7 @@ final class ReusedJobIdTest {
                 .selectExpr("summary['stagewrite.content-digest']")
                 .first()
                 .getString(0))
-        .startsWith("spark-xxh64 2156ecae9c938740 ");
+        .startsWith("spark-xxh64 4d47371a3adec7ea ");
   }
 
   @Test
