@@ -2,6 +2,7 @@ package dev.stagewrite.query.engine;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.fraction.FractionFunction;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -87,6 +88,7 @@ public final class Engine implements AutoCloseable {
         Objects.requireNonNullElse(
             settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
+      FractionFunction.registerFunctions(connection, LogicalTypes::createAnyType);
       // The calendar would otherwise follow the machine's locale. DuckDB drops the minutes of
       // UTC+05:30, but not those of GMT+05:30.
       execute(
@@ -99,6 +101,9 @@ public final class Engine implements AutoCloseable {
               + Sql.quoteList(allowedDirectories)
               + "; SET allowed_configs = ['disabled_optimizers', 'nested_loop_join_threshold']; SET enable_external_access = false; SET lock_configuration = true");
       enableOnlyOptimizers(Optimizers.ALLOWED);
+    } catch (SQLException e) {
+      close();
+      throw toException(e);
     } catch (StagewriteException e) {
       close();
       throw e;

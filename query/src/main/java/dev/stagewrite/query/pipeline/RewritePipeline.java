@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.query.analysis.AnalysisContext;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.analysis.SelectStatement;
+import dev.stagewrite.query.arithmetic.CommonTypeRule;
+import dev.stagewrite.query.arithmetic.ExactArithmeticRule;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.guard.EngineGuards;
@@ -23,6 +25,8 @@ public final class RewritePipeline {
   /** The rules, in the order in which they apply. */
   public static final List<RewriteRule> RULES =
       List.of(
+          CommonTypeRule.RULE,
+          ExactArithmeticRule.RULE,
           LONG_IN_LISTS,
           new RewriteRule(
               "subquery_casts",

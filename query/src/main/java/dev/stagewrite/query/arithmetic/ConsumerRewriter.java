@@ -1,0 +1,188 @@
+package dev.stagewrite.query.arithmetic;
+
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.arithmetic.Formula.Constant;
+import dev.stagewrite.query.fraction.FractionFunction;
+import dev.stagewrite.query.fraction.Opcode;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.ComparisonType;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Between;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import dev.stagewrite.query.type.SqlType;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Rewrites the expressions that round, cast or compare a quotient. */
+final class ConsumerRewriter {
+  /** These compare a value with the elements of a list. */
+  private static final Pattern SEARCH_PATTERN =
+      Pattern.compile("contains|(list|array)_(contains|has|has_any|has_all|position|indexof)");
+
+  private final QueryEditor editor;
+  private final NameResolver names;
+  private final QuotientAnalyzer analyzer;
+  private final FractionColumns fractionColumns;
+  private final NodeMapper rewriter;
+
+  ConsumerRewriter(
+      QueryEditor editor,
+      NameResolver names,
+      QuotientAnalyzer analyzer,
+      FractionColumns fractionColumns,
+      NodeMapper rewriter) {
+    this.editor = editor;
+    this.names = names;
+    this.analyzer = analyzer;
+    this.fractionColumns = fractionColumns;
+    this.rewriter = rewriter;
+  }
+
+  /** Returns the replacement of {@code expression} and all below it, if it consumes a quotient. */
+  Optional<SqlExpression> rewriteConsumer(SqlExpression expression) {
+    if (expression instanceof Call call) {
+      return rewriteCall(call);
+    }
+    if (expression instanceof Cast cast) {
+      return findQuotient(cast.operand()).flatMap(value -> rewriteCast(cast, value));
+    }
+    if (expression instanceof Subquery subquery && subquery.operand() != null) {
+      return rewriteQuantifier(subquery, subquery.operand());
+    }
+    if (!(expression instanceof Comparison
+        || expression instanceof Between
+        || expression.isOperation(OperationType.COMPARE_IN)
+        || expression.isOperation(OperationType.COMPARE_NOT_IN))) {
+      return Optional.empty();
+    }
+    List<SqlExpression> operands =
+        expression.listChildren().stream().map(SqlExpression.class::cast).toList();
+    if (operands.stream().anyMatch(analyzer::isContainer)) {
+      throw Refusals.createRefusal("a comparison of rows or lists");
+    }
+    return analyzer
+        .findOperands(names.resolveTerms(operands))
+        .map(
+            formulas ->
+                expression instanceof Comparison comparison && needsOnlySign(comparison)
+                    ? compareFormulas(comparison.type(), formulas)
+                    : analyzer.replaceOperands(expression, operands, formulas));
+  }
+
+  /** A sign is faster to compute than two fractions, but is no join key and is NULL for a NULL. */
+  private static boolean needsOnlySign(Comparison comparison) {
+    return comparison.type() != ComparisonType.COMPARE_DISTINCT_FROM
+        && comparison.type() != ComparisonType.COMPARE_NOT_DISTINCT_FROM
+        && !(Expressions.readsColumn(comparison.left())
+            && Expressions.readsColumn(comparison.right()));
+  }
+
+  private static SqlExpression compareFormulas(ComparisonType type, List<Formula> operands) {
+    return new Comparison(
+        type,
+        operands
+            .get(0)
+            .applyOpcode(Opcode.COMPARE, operands.get(1))
+            .toCall(FractionFunction.DOUBLE),
+        Literal.ofInteger(0));
+  }
+
+  private Optional<Formula> findQuotient(SqlExpression expression) {
+    return analyzer.findQuotient(names.resolveExpression(expression));
+  }
+
+  private Optional<SqlExpression> rewriteCall(Call call) {
+    if (SEARCH_PATTERN.matcher(call.getName()).matches()
+        && analyzer.hasQuotient(names.resolveExpressions(call.listOperands()))) {
+      throw Refusals.createRefusal("a search in a list");
+    }
+    return switch (call.getName()) {
+      case "round", "round_even", "roundbankers", "trunc", "floor", "ceil", "ceiling", "fdiv" ->
+          analyzer.analyzeExpression(call).map(value -> value.toCall(FractionFunction.DOUBLE));
+      case "sign" ->
+          findQuotient(call.getOperand(0))
+              .map(value -> call.withOperand(0, value.toCall(FractionFunction.DOUBLE)));
+      case "nullif" ->
+          analyzer
+              .findOperands(names.resolveTerms(call.listOperands()))
+              .map(
+                  operands ->
+                      editor.createExpression(
+                          "CASE WHEN $1 THEN NULL ELSE $2 END",
+                          compareFormulas(ComparisonType.COMPARE_EQUAL, operands),
+                          rewriter.mapChild(call.getOperand(0))));
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<SqlExpression> rewriteCast(Cast cast, Formula value) {
+    SqlType type = names.getTypes().getType(cast.withOperand(editor.createExpression("NULL")));
+    if (type.equals(SqlType.BOOLEAN)) {
+      return Optional.of(cast.withOperand(value.toCall(FractionFunction.DOUBLE)));
+    }
+    return type.containsType(TypeResolver::isExact) && !type.containsType(SqlType::isFloatingPoint)
+        ? Optional.of(
+            cast.withOperand(roundToScale(value, TypeResolver.getScale(type), cast.isTry())))
+        : Optional.empty();
+  }
+
+  /** Returns {@code value} as a HUGEINT, or as a DECIMAL if {@code scale} is positive. */
+  SqlExpression roundToScale(Formula value, int scale, boolean isTry) {
+    SqlExpression unscaled =
+        value
+            .applyOpcode(Opcode.MULTIPLY, Constant.ofPowerOfTen(scale))
+            .applyOpcode(Opcode.ROUND, Constant.ONE)
+            .toCall(isTry ? FractionFunction.TRY_INTEGER : FractionFunction.INTEGER);
+    return scale == 0
+        ? unscaled
+        : editor.createExpression(
+            "%s($1 AS DECIMAL(38, 0)) * '%s'::DECIMAL(38, %d)"
+                .formatted(
+                    isTry ? "TRY_CAST" : "CAST",
+                    BigDecimal.valueOf(1, scale).toPlainString(),
+                    scale),
+            unscaled);
+  }
+
+  /**
+   * Rewrites IN, ANY or ALL, whose {@code operand} is a row if the subquery has several columns.
+   */
+  private Optional<SqlExpression> rewriteQuantifier(Subquery subquery, SqlExpression operand) {
+    List<OutputColumn> outputs = names.getColumns().listOutputs(subquery.query());
+    Call row = Projections.toRow(operand, outputs.size());
+    List<SqlExpression> fields = new ArrayList<>();
+    List<Formula> formulas = new ArrayList<>();
+    Map<Integer, Function<Formula, SqlExpression>> conversions = new HashMap<>();
+    for (int index = 0; index < row.arguments().size(); index++) {
+      List<Term> terms = new ArrayList<>(outputs.get(index).listTerms());
+      terms.add(0, names.resolveTerm(row.getOperand(index)));
+      Optional<List<Formula>> operands = analyzer.findOperands(terms);
+      if (operands.isPresent()) {
+        fields.add(row.getOperand(index));
+        formulas.add(operands.get().get(0));
+        conversions.put(index, Formula::toFraction);
+      }
+    }
+    if (fields.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Subquery(
+            subquery.kind(),
+            fractionColumns.replaceColumns(subquery.query(), conversions),
+            Projections.toOperand((Call) analyzer.replaceOperands(row, fields, formulas)),
+            subquery.comparison()));
+  }
+}

@@ -1,0 +1,45 @@
+package dev.stagewrite.query.arithmetic;
+
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Case;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Recognizes the expressions whose result is one of their operands, such as CASE and max. */
+final class Selections {
+  /** These return one value of their first argument. */
+  private static final Pattern AGGREGATE_PATTERN =
+      Pattern.compile(
+          "min|max|first|last|any_value|arbitrary|mode|quantile(_disc)?|(first|last|nth)_value|arg_?(min|max)(_null|_nulls_last)?|(min|max)_by");
+
+  private Selections() {}
+
+  /** Returns the operands that can be the result of {@code expression}; none if it computes one. */
+  static List<SqlExpression> listCandidates(SqlExpression expression) {
+    if (expression instanceof Case choice) {
+      return Stream.concat(
+              choice.branches().stream().map(Case.When::result), Stream.of(choice.otherwise()))
+          .toList();
+    }
+    if (expression.isOperation(OperationType.OPERATOR_COALESCE)
+        || expression.isOperation(OperationType.OPERATOR_TRY)) {
+      return ((Operation) expression).operands();
+    }
+    if (!(expression instanceof Call call) || call.arguments().isEmpty()) {
+      return List.of();
+    }
+    List<SqlExpression> operands = call.listOperands();
+    return switch (call.getName()) {
+      case "least", "greatest" -> operands;
+      case "if" -> operands.subList(1, operands.size());
+      case "lag", "lead" ->
+          operands.size() == 3 ? List.of(operands.get(0), operands.get(2)) : operands.subList(0, 1);
+      default ->
+          AGGREGATE_PATTERN.matcher(call.getName()).matches() ? operands.subList(0, 1) : List.of();
+    };
+  }
+}

@@ -1,0 +1,194 @@
+-- Each case is a query over the table t of ArithmeticFixture, and a line with its rows or a part of its error message.
+-- That line starts with "same" if the rules must not change the query.
+
+SELECT round(amount * 15 / 100, 2) FROM t
+-- 0.23; 0.62; -0.62; NULL
+
+SELECT (amount * 15 / 100)::DECIMAL(18, 2), (amount / 0.2)::INTEGER FROM t
+-- 0.23|8; 0.62|21; -0.62|-21; NULL|NULL
+
+SELECT floor(amount / 0.05), ceil(amount / 0.05), trunc(amount / 0.05), fdiv(amount, 0.05), fmod(amount, 0.05) = 0, (amount / 1) % 0.05 = 0, floor(amount // 0.05) FROM t WHERE id = 2
+-- 82.0|82.0|82.0|82.0|true|true|82.0
+
+SELECT round_even(amount * 15 / 100, 2), round(amount * 1500 / 100, -1), round(amount * 15 / 100, 1 + 1), round(amount * 15 / 100, id) FROM t WHERE id < 3
+-- 0.22|20.0|0.23|0.2; 0.62|60.0|0.62|0.62
+
+SELECT round(1005 / 1000, 2), round(amount * (15 / 100), 2), floor(amount / (0.04 + 0.01)), ceil(days) * 0.1 = 0.7 FROM t WHERE id = 2
+-- 1.01|0.62|82.0|true
+
+SELECT amount / 0.05 = 82, amount / 0.05 IN (1, 82), amount / 0.05 BETWEEN 82 AND 83, amount / 0.05 IS DISTINCT FROM 82, CASE amount / 0.05 WHEN 82 THEN 1 END, nullif(amount / 0.05, 82), sign(amount / 0.05 - 82), (amount / 0.05 - 82)::BOOLEAN, amount / 0.05 = '82', amount / 0.05 NOT IN (1, NULL) FROM t WHERE id = 2
+-- true|true|true|false|1|NULL|0|false|true|NULL
+
+SELECT floor(coalesce(amount / 0.05, 0)), floor(abs(amount / 0.05)), floor(greatest(amount / 0.05, 31, NULL)), floor(CASE WHEN id = 2 THEN amount / 0.05 END), floor(if(id = 2, amount / 0.05, days)), floor(TRY(-amount / -0.05)) FROM t WHERE id IN (2, 4)
+-- 82.0|82.0|82.0|82.0|82.0|82.0; 0.0|NULL|31.0|NULL|NULL|NULL
+
+SELECT floor(CASE WHEN id = 2 THEN label::DECIMAL(9, 2) / 0.05 ELSE 0 END) FROM t WHERE id < 3
+-- 0.0; 82.0
+
+SELECT round(amount / days, 2), amount / days < -1000, TRY_CAST(amount / days AS DECIMAL(9, 2)), round(0 / days), 0 / days > 1 / days, round(1 / (1 / days)), TRY((amount / days)::INTEGER) FROM t WHERE id = 3
+-- -inf|true|NULL|nan|true|0.0|NULL
+
+SELECT (amount / days)::DECIMAL(9, 2) FROM t
+-- error: a divisor is 0
+
+SELECT round(amount // days) FROM t
+-- error: Division by zero
+
+SELECT (amount * 1000 / 3)::DECIMAL(3, 2) FROM t
+-- error: DECIMAL(3,2)
+
+SELECT round(sum(amount / days), 2), round(sum(amount / days) FILTER (days > 0), 2), round(avg(amount / nullif(days, 0)), 2), sum(1 / (id + 1)) FILTER (id IN (1, 2)) * 6 = 5 FROM t
+-- -inf|1.09|0.54|true
+
+SELECT floor(max(amount / 0.05)), ceil(min(amount / 0.05)), floor(arg_max(amount / 0.05, days)), floor(sum(DISTINCT abs(amount) / 0.05)), floor(avg(DISTINCT abs(amount) / 0.05)), median(amount / 0.05) FILTER (id < 3) = 56, median(id) / 25 * 3 = 0.3 FROM t
+-- 82.0|-82.0|82.0|112.0|56.0|true|true
+
+SELECT floor(wavg(amount, days) / 0.05), floor(list_avg(list(amount)) / 0.05), floor(avg(amount) / 0.05) FROM t WHERE id = 2
+-- 82.0|82.0|82.0
+
+SELECT id, floor(sum(amount / 0.05) OVER (ORDER BY id)), floor(lag(amount / 0.05, 1, 0) OVER (ORDER BY id)) FROM t QUALIFY max(amount / 0.05) OVER () = 82
+-- 1|30.0|0.0; 2|112.0|30.0; 3|30.0|82.0; 4|30.0|-82.0
+
+SELECT amount / 0.05 AS units, floor(units), round(amount * 15 / 100, 2) AS net, round(net * 25 / 100, 2) AS tax FROM t WHERE units = 82
+-- 81.99999999999999|82.0|0.62|0.16
+
+SELECT id, avg(amount) / 0.05 AS amount FROM t GROUP BY id HAVING amount = 82 AND avg(amount) = 4.1
+-- 2|81.99999999999999
+
+WITH a(k, q) AS (SELECT id, amount / 0.05 FROM t), b AS (SELECT * RENAME (q AS units) FROM a) SELECT *, floor(x.units) FROM b x JOIN b y USING (k) WHERE y.units = 82
+-- 2|81.99999999999999|81.99999999999999|82.0
+
+SELECT s.*, floor(amount) FROM (SELECT * EXCLUDE (label, wide, ratio, rate) REPLACE (amount / 0.05 AS amount) FROM t) s WHERE id = 2
+-- 2|81.99999999999999|7|82.0
+
+SELECT * FROM (SELECT id FROM t) a SEMI JOIN (SELECT id, amount / 0.05 AS q FROM t) b ON a.id = b.id AND q = 82
+-- 2
+
+SELECT floor(q), floor(q_1), floor(#2), floor("(amount / 0.05)") FROM (SELECT 1 / 2 AS q, amount / 0.05 AS q, amount / 0.05 FROM t WHERE id = 2)
+-- 0.0|82.0|82.0|82.0
+
+SELECT j.* FROM ((SELECT amount / 0.05 AS q FROM t) a JOIN range(100) r ON a.q = r.range) j WHERE j.q = 82
+-- 81.99999999999999|82
+
+SELECT id, n FROM t ASOF JOIN range(100) r(n) ON amount / 0.05 >= n
+-- 1|30; 2|82
+
+SELECT floor(q) FROM t, LATERAL (SELECT amount / 0.05 AS q) WHERE id = 2
+-- 82.0
+
+SELECT floor(x / 0.05) FROM t, unnest([amount]) u(x) WHERE id = 2
+-- 82.0
+
+SELECT floor(s.x / 0.05), floor(y / 0.05), list_transform([s.x], lambda v, i: floor(v * i / 0.05)) FROM (SELECT {'x': amount} AS s, unnest({'y': amount}) FROM t WHERE id = 2)
+-- 82.0|82.0|[82.0]
+
+SELECT floor(q) FROM (SELECT amount / 0.05 AS q FROM t WHERE id = 2 UNION ALL SELECT * FROM (SELECT days FROM t WHERE id = 1) UNION ALL SELECT NULL UNION SELECT unnest([5]))
+-- 82.0; 3.0; 5.0; NULL
+
+SELECT floor(q), floor(r) FROM (SELECT amount / 0.05 AS q FROM t WHERE id = 2 UNION ALL BY NAME SELECT 0.3 / 0.1 AS r, 1 AS q)
+-- 82.0|NULL; 1.0|3.0
+
+SELECT *, floor(col1) FROM (VALUES (1, 0.3 / 0.1), (2, 4)) v(k)
+-- 1|2.9999999999999996|3.0; 2|4.0|4.0
+
+SELECT floor(q) FROM (SELECT DISTINCT abs(amount) / 0.05 AS q FROM t WHERE id IN (2, 3) ORDER BY q LIMIT 5)
+-- 82.0
+
+SELECT floor(q), count(*) FROM (SELECT abs(amount) / 0.05 AS q FROM t WHERE id < 4) GROUP BY ROLLUP (q)
+-- 30.0|1; 82.0|2; NULL|3
+
+SELECT floor(q), n FROM (SELECT abs(t.amount) / 0.05 AS q, count(*) AS n FROM t GROUP BY abs(amount) / 0.05 HAVING q >= 82)
+-- 82.0|2
+
+SELECT q, count(*) AS n, n + 1 FROM (SELECT abs(amount) / 0.05 AS q FROM t) GROUP BY ALL HAVING q >= 82
+-- 81.99999999999999|2|3
+
+SELECT floor(abs(amount) / 0.05) AS units, floor(abs(amount) / 0.05)::INTEGER, grouping(floor(abs(amount) / 0.05)) FROM t GROUP BY 1 HAVING units > 81 ORDER BY floor(abs(amount) / 0.05)
+-- 82.0|82|0
+
+SELECT id, floor((SELECT avg(abs(u.amount)) / 0.05 FROM t u WHERE abs(u.amount) = t.amount)) FROM t WHERE id < 3
+-- 1|30.0; 2|82.0
+
+SELECT id FROM (SELECT id, amount / 0.05 AS q FROM t) s WHERE EXISTS (FROM range(80, 90) WHERE range = q) AND q IN (FROM range(100)) AND (id, 82) IN (SELECT id, amount / 0.05 FROM t) AND q >= ALL (SELECT 82)
+-- 2
+
+SELECT q, floor(q) FROM (SELECT (SELECT amount / 0.05 AS x FROM t ORDER BY x DESC LIMIT 1) AS q)
+-- 81.99999999999999|82.0
+
+SELECT k::INTEGER FROM (SELECT floor(amount / 0.05) AS k FROM t WHERE id < 3) a FULL JOIN range(82, 84) b(k) USING (k) GROUP BY k
+-- 30; 82; 83
+
+WITH RECURSIVE r(n, x) AS (SELECT 0, 1 / 10 UNION ALL SELECT n + 1, x + 1 / 10 FROM r WHERE x < 1) SELECT max(n), max(x) = 1 FROM r
+-- 9|true
+
+WITH RECURSIVE r(n, x, y) AS (SELECT 0, 20.10::DECIMAL(9, 2), 1 / 10 UNION ALL SELECT n + 1, x / 20, y * 3 FROM r WHERE n < 1) SELECT x, y = 0.3 FROM r
+-- 20.10|false; 1.01|true
+
+SELECT (wide * 3 / 7 / wide * 7)::DECIMAL(38, 30), (wide / 3)::DECIMAL(38, 2), wide / 3 < (wide + 0.01) / 3 FROM (SELECT 100000000000000000000000000000000.00::DECIMAL(38, 2) AS wide)
+-- 3.000000000000000000000000000000|33333333333333333333333333333333.33|true
+
+SELECT floor(a / 0.05) FROM (SELECT id, amount FROM t) PIVOT (sum(amount) FOR id IN (2 AS a))
+-- 82.0
+
+SELECT amount / 0.05, floor(ratio / 0.05), floor(amount::DOUBLE / 0.05), floor((amount / 0.05)::DOUBLE), floor(amount / 5e-2), floor(sqrt(amount / 0.05)), id // 2 = id % 2, round(amount * 0.15, 2) FROM t WHERE id = 2
+-- same: 81.99999999999999|81.0|81.0|81.0|81.0|9.0|false|0.62
+
+SELECT floor(q) FROM (SELECT amount / 0.05 AS q FROM t WHERE id = 2 UNION ALL SELECT ratio FROM t WHERE id = 2)
+-- same: 81.0; 4.0
+
+SELECT round(list_sum(list_transform([amount], lambda x: x / 3)), 2) FROM t
+-- error: through a list, struct
+
+SELECT round(s.q, 2) FROM (SELECT {'q': amount / 3} AS s FROM t)
+-- error: Cast it to DECIMAL before that
+
+SELECT round(q, 2) FROM t, unnest([amount / 3]) u(q)
+-- error: through a list, struct
+
+SELECT round(a, 2) FROM (SELECT id, amount FROM t) PIVOT (avg(amount) FOR id IN (2 AS a))
+-- error: PIVOT
+
+SELECT 1 FROM (SELECT amount / 0.05 AS id FROM t) a JOIN t USING (id)
+-- error: the join key 'id' unless ON compares it
+
+SELECT floor(q), to_json(s) FROM (SELECT amount / 3 AS q FROM t) s
+-- error: also read as a struct
+
+SELECT round(sum(DISTINCT amount / id), 2) FROM t
+-- error: sum(DISTINCT
+
+SELECT coalesce(max(rate), sum(amount)), CASE WHEN count(*) > 0 THEN max(rate) ELSE sum(amount) END, least(max(rate), sum(amount)), [max(rate), sum(amount)], coalesce(NULL::DECIMAL(38, 2), 1.005) * 2 FROM t
+-- 1.0049|1.0049|1.0049|[1.0049, 1.5000]|2.010
+
+SELECT wide FROM t WHERE id = 1 UNION SELECT rate FROM t WHERE id = 1
+-- 1.0000; 1.0049
+
+SELECT id, wide AS x FROM t WHERE id = 1 UNION ALL BY NAME SELECT rate AS x FROM t WHERE id = 1
+-- 1|1.0000; NULL|1.0049
+
+SELECT count(*) FROM (SELECT wide FROM t INTERSECT SELECT rate FROM t)
+-- 0
+
+SELECT coalesce(x, wide) FROM (VALUES (1::DECIMAL(38, 2)), (1.005)) v(x), t WHERE id = 1
+-- 1.000; 1.005
+
+SELECT wide IN (SELECT rate FROM t), rate IN (SELECT wide FROM t), wide = rate, wide IN (rate, 7), list_contains([wide], rate), list_append([wide], rate), coalesce({'x': rate}, {'x': wide}), lag(wide, 1, rate) OVER (), lag(amount, 1, 1.000) OVER () FROM t WHERE id = 1
+-- false|false|false|false|false|[1.0000, 1.0049]|{'x': 1.0049}|1.0049|1.00
+
+SELECT lag(amount, 1, rate) OVER () FROM t
+-- error: Cast that value to DECIMAL(38, 4)
+
+SELECT (wide, id) = (rate, id) FROM t
+-- error: Cast that value to DECIMAL(38, 4)
+
+SELECT wide BETWEEN rate AND 2, MAP {1: wide, 2: rate} FROM t WHERE id = 1
+-- false|{1=1.0000, 2=1.0049}
+
+SELECT x FROM (SELECT wide AS x FROM t) a FULL JOIN (SELECT rate AS x FROM t) b USING (x)
+-- error: Cast that value to DECIMAL(38, 4)
+
+SELECT coalesce(wide * 100000000000000000000000000000000000, rate) FROM t
+-- error: DECIMAL(38,4)
+
+SELECT rate::DECIMAL(38, 2), coalesce(round(rate, 2), wide), coalesce(rate, amount), coalesce(wide, 0), [rate]::DECIMAL(9, 1)[] FROM t WHERE id = 1
+-- same: 1.00|1.00|1.0049|1.00|[1.0]
