@@ -89,8 +89,9 @@ public final class ValueSample {
     example.count++;
   }
 
-  /** Takes over the values of a later part of the same file. */
+  /** Takes over the values of a later part of the input. */
   public void addSample(ValueSample later) {
+    wordCount = Math.max(wordCount, later.wordCount);
     for (Example example : later.examples.values()) {
       Example earlier = examples.putIfAbsent(example.shape, example);
       if (earlier != null) {

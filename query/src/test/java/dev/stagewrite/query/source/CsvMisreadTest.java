@@ -78,6 +78,8 @@ class CsvMisreadTest extends InputTestBase {
 
   @Test
   void keepsDottedCodes() {
+    assertThat(readRows("k,v\na,1.234.567\nb,\"12,345\"\n"))
+        .containsExactly("a|1234567.000", "b|12.345");
     assertThat(readRows("k,v\na,192.168.100.101\n")).containsExactly("a|192.168.100.101");
     assertInvalid(() -> readRows("k;v\na;192.168.100.101\nb;10.100.100.102\n"), "decimal=comma");
     assertThat(readRows("k;v\na;1.234.567\nb;12\n")).containsExactly("a|1234567", "b|12");

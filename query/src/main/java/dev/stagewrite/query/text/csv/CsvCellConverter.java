@@ -76,10 +76,14 @@ public final class CsvCellConverter {
     List<ValueFormat> formats =
         candidates.stream().filter(ValueFormat.listAllowedFormats(options)::contains).toList();
     boolean isDeclared = options.findType(column.name()).isPresent();
+    // In a comma-separated file, 1.234.567 alone is no evidence of decimal commas.
+    boolean dotsGroupDigits =
+        isDeclared
+            || delimiter != ','
+            || sample.listExamples().stream().anyMatch(example -> example.getText().contains(","));
     for (ValueSample.Example example : sample.listExamples()) {
       String text = example.getText();
-      if (formats.size() > 1
-          && (isDeclared || delimiter != ',' || !ValueFormat.isDottedCode(text))) {
+      if (formats.size() > 1 && (dotsGroupDigits || !ValueFormat.isDottedCode(text))) {
         List<ValueFormat> matching =
             formats.stream().filter(format -> format.parseValue(text, isDeclared) != null).toList();
         formats = matching.isEmpty() ? formats : matching;

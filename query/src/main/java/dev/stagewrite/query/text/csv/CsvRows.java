@@ -19,7 +19,7 @@ public final class CsvRows implements AutoCloseable {
   private final long endOffset;
   private final byte[][] headerCells;
   private final byte[][] nullTexts;
-  private final boolean refusesTotals;
+  private final @Nullable CsvTotals totals;
   private @Nullable String problem;
 
   /**
@@ -40,7 +40,7 @@ public final class CsvRows implements AutoCloseable {
     endOffset = rangeEnd == Long.MAX_VALUE ? rangeEnd : findBoundary(syntax, rangeEnd);
     headerCells = encodeTexts(layout.header());
     nullTexts = encodeTexts(file.getOptions().listValues("null="));
-    refusesTotals = file.getOptions().findValue("totals").isEmpty();
+    totals = file.getOptions().findValue("totals").isEmpty() ? new CsvTotals(layout) : null;
     record = new CsvRecord(file, syntax, startOffset);
   }
 
@@ -100,10 +100,10 @@ public final class CsvRows implements AutoCloseable {
           "\\\\ in a quoted cell may be one backslash, as Spark writes it, or two. Pass %s (or quote)"
               .formatted(file.getOptions().formatArgument("escape=backslash")));
     }
-    if (refusesTotals && CsvTotals.hasTotalLabel(record, layout)) {
+    if (totals != null && totals.hasTotalLabel(record)) {
       throw createTotalFailure(record.getOffset(), "it has a word such as 'Total'");
     }
-    if (refusesTotals && CsvTotals.hasGenericKey(record, layout)) {
+    if (totals != null && totals.hasGenericKey(record)) {
       genericKeyOffset = record.getOffset();
     }
   }

@@ -2,6 +2,7 @@ package dev.stagewrite.query.text.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -34,10 +35,18 @@ final class CsvTotals {
     }
   }
 
-  private CsvTotals() {}
+  private final CsvLayout layout;
+
+  /** For each column, the latest cell with a stem that was no label. Such names recur. */
+  private final byte[][] dataCells;
+
+  CsvTotals(CsvLayout layout) {
+    this.layout = layout;
+    dataCells = new byte[layout.header().size()][0];
+  }
 
   /** Returns whether a cell is a total word, or contains one while a named column is empty. */
-  static boolean hasTotalLabel(CsvRecord record, CsvLayout layout) {
+  boolean hasTotalLabel(CsvRecord record) {
     int width = layout.header().size();
     boolean hasEmptyCell = false;
     for (int cell = 0; cell < width; cell++) {
@@ -50,7 +59,7 @@ final class CsvTotals {
           && hasStem(record.getBytes(), start, end)
           && (hasEmptyCell
               ? WORD_PATTERN.matcher(record.getCell(cell)).find()
-              : LABEL_PATTERN.matcher(record.getCell(cell)).matches())) {
+              : isLabel(record, cell))) {
         return true;
       }
     }
@@ -61,13 +70,25 @@ final class CsvTotals {
    * Returns whether the first cell identifies no item. Empty cells below no name, which are the
    * margin of a spreadsheet, do not count.
    */
-  static boolean hasGenericKey(CsvRecord record, CsvLayout layout) {
+  boolean hasGenericKey(CsvRecord record) {
     int cell = 0;
     while (record.isEmpty(cell) && !layout.isNamed(cell)) {
       cell++;
     }
     return record.getEnd(cell) - record.getStart(cell) <= "all".length()
         && GENERIC_KEY_PATTERN.matcher(record.getCell(cell)).matches();
+  }
+
+  private boolean isLabel(CsvRecord record, int cell) {
+    if (record.hasValue(cell, dataCells[cell])) {
+      return false;
+    }
+    boolean isLabel = LABEL_PATTERN.matcher(record.getCell(cell)).matches();
+    if (!isLabel) {
+      dataCells[cell] =
+          Arrays.copyOfRange(record.getBytes(), record.getStart(cell), record.getEnd(cell));
+    }
+    return isLabel;
   }
 
   private static boolean hasStem(byte[] text, int start, int end) {
