@@ -6,7 +6,6 @@ import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.ExchangeFile;
-import dev.stagewrite.query.exchange.ExchangeOutput;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.exchange.block.BlockFile;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
@@ -139,7 +138,7 @@ public final class ExchangeBenchmark implements Callable<Integer> {
           writeNanos / rowCount,
           readNanos / rowCount,
           blocks.sumSizeBytes() / rowCount,
-          ((ExchangeOutput) file.description()).decodedBytes() / rowCount);
+          file.description().decodedBytes() / rowCount);
     }
   }
 

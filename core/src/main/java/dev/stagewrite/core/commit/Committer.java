@@ -10,6 +10,7 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.TableProperties;
+import dev.stagewrite.core.job.TableUpgrader;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Intervals;
@@ -250,6 +251,7 @@ public final class Committer {
    * that another base version overrides, but not those of a rewrite (rule 18).
    */
   public VersionChecker.Proposal proposeVersion() {
+    job.checkPlanVersion();
     List<RangeRecord> ranges = recovery.recoverAllRanges();
     CommitBase base =
         table.callWithHead(head -> readBase(stateMachine.readState(), head.orElse(null)));
@@ -351,6 +353,7 @@ public final class Committer {
             job.getId(),
             job.getPlanId());
       }
+      job.checkPlanVersion();
       VersionBuilder.Candidate candidate;
       try {
         List<RangeRecord> ranges = recovery.recoverAllRanges();
@@ -460,6 +463,9 @@ public final class Committer {
     if (!checks.isEmpty()) {
       checker.checkVersion(writeProposal(candidate, base), checks);
       timer.endPhase("check");
+    }
+    if (head != null) {
+      TableUpgrader.prepareFirstUpdate(table, head);
     }
     repeatOldFileChecks(ranges, timer);
     // No requirement of a catalog's commit covers the properties.

@@ -58,12 +58,18 @@ public final class Job {
   private final JobState state;
   private final Location planPrefix;
   private final JobPlan plan;
+  private final int planVersion;
   private final PartitionSpec spec;
   private final Map<Integer, StageRecord> stageRecords = new ConcurrentHashMap<>();
   private final Cache<Integer, JsonNode> chunks =
       Caffeine.newBuilder().maximumSize(CACHED_CHUNK_COUNT).executor(Runnable::run).build();
 
   Job(Table table, String id, JobState state, JobPlan plan) {
+    this(table, id, state, plan, RecordFormat.VERSION);
+  }
+
+  private Job(Table table, String id, JobState state, JobPlan plan, int planVersion) {
+    this.planVersion = planVersion;
     this.table = table;
     this.id = id;
     this.state = state;
@@ -82,8 +88,31 @@ public final class Job {
   /** Loads the plan that {@code state} names. */
   public static Job load(Table table, String jobId, JobState state) {
     Location location = getHeaderLocation(table.getLayout().getPlanPrefix(jobId, state.planId()));
+    byte[] content = readChecked(table, location, state.planHash());
     return new Job(
-        table, jobId, state, readChecked(table, location, state.planHash(), JobPlan.FORMAT));
+        table,
+        jobId,
+        state,
+        JobPlan.FORMAT.decodeRecord(content, location),
+        RecordFormat.parseVersion(content));
+  }
+
+  /**
+   * Refuses a query that an earlier release planned, because its plan can hold faults that were
+   * fixed since (rule 29). The rows of any other producer cannot be computed again, so it passes.
+   */
+  public void checkPlanVersion() {
+    if (hasOutdatedQuery()) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' has a query plan of an earlier release, with formatVersion=%d, which this release neither runs nor commits. %s",
+          id, planVersion, RESTART_ADVICE);
+    }
+  }
+
+  boolean hasOutdatedQuery() {
+    return planVersion < RecordFormat.VERSION
+        && plan.producer().has("sql")
+        && plan.producer().has("session");
   }
 
   public Table getTable() {
@@ -187,12 +216,10 @@ public final class Job {
     int chunkIndex = inputIndex / plan.chunkSize();
     JsonNode chunk = chunks.getIfPresent(chunkIndex);
     if (chunk == null) {
+      Location location = getChunkLocation(planPrefix, chunkIndex);
       chunk =
-          readChecked(
-              table,
-              getChunkLocation(planPrefix, chunkIndex),
-              plan.chunkHashes().get(chunkIndex),
-              JobPlan.CHUNK_FORMAT);
+          JobPlan.CHUNK_FORMAT.decodeRecord(
+              readChecked(table, location, plan.chunkHashes().get(chunkIndex)), location);
       chunks.put(chunkIndex, chunk);
     }
     return Json.decodeTree(
@@ -235,6 +262,7 @@ public final class Job {
    * indirect.
    */
   public StageRecord createStageRecord(int stageIndex, StageRecord record) {
+    checkPlanVersion();
     Stage stage = plan.stages().get(stageIndex);
     if (stage.batchCount() != null
         || record.batchCount() < 0
@@ -298,6 +326,7 @@ public final class Job {
    * Starts an attempt. {@code generation} is required exactly if the producer is not deterministic.
    */
   public Attempt startAttempt(int batchIndex, @Nullable String generation) {
+    checkPlanVersion();
     checkBatchIndex(batchIndex);
     if (plan.isDeterministic()
         ? generation != null
@@ -400,8 +429,7 @@ public final class Job {
     return TableLayout.getAttachment(planPrefix, name);
   }
 
-  private static <T> T readChecked(
-      Table table, Location location, String expectedHash, RecordFormat<T> format) {
+  private static byte[] readChecked(Table table, Location location, String expectedHash) {
     byte[] content = table.getStore().readObject(location);
     if (!Digests.computeSha256(content).equals(expectedHash)) {
       throw StagewriteException.of(
@@ -411,6 +439,6 @@ public final class Job {
           expectedHash,
           RESTART_ADVICE);
     }
-    return format.decodeRecord(content, location);
+    return content;
   }
 }

@@ -231,6 +231,12 @@ public final class JobOpener {
               ? " and is " + state.status()
               : ": " + DefinitionComparator.describeDifferences(job.getPlan().options(), options));
     }
+    if (job != null && job.hasOutdatedQuery()) {
+      if (state.status() == JobState.Status.COMMITTING) {
+        return resumeJob(jobId, options, job.getStateMachine().resolveState().state());
+      }
+      job.checkPlanVersion();
+    }
     return new OpenedJob(state, job, false);
   }
 

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.PointerUpdate;
@@ -15,6 +18,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +113,29 @@ public final class JobStateMachine {
                     .findStoredState(table.getLayout().getJobState(jobId))
                     .ifPresent(found -> states.put(jobId, found.state())));
     return states;
+  }
+
+  /** Returns the ids of the stored jobs, in order. A stale listing may omit recent jobs. */
+  public static Set<String> listJobIds(Table table) {
+    Set<String> jobIds = new TreeSet<>();
+    table
+        .getStore()
+        .forEachPage(
+            table.getLayout().getStatesPrefix(),
+            ObjectStore.Depth.CHILDREN,
+            page -> page.prefixes().forEach(prefix -> jobIds.add(prefix.getName())));
+    return jobIds;
+  }
+
+  /** Stores the state in the current format, if it has ended and has an earlier one. */
+  void upgradeEndedState() {
+    StoredObject stored = table.getStore().getObject(location).orElse(null);
+    if (stored != null && RecordFormat.parseVersion(stored.content()) < RecordFormat.VERSION) {
+      JobState state = JobState.FORMAT.decodeRecord(stored.content(), location);
+      if (state.hasEnded()) {
+        writeState(new Observation(state, stored.etag()), state);
+      }
+    }
   }
 
   /** Reads the state of a job that must exist. */

@@ -138,15 +138,8 @@ public final class StateReconciler {
   public static void completeExpiredStates(Table table, TableHead head) {
     TableLayout layout = table.getLayout();
     Map<Location, String> jobIdOfCopy = new TreeMap<>();
-    table
-        .getStore()
-        .forEachPage(
-            layout.getStatesPrefix(),
-            ObjectStore.Depth.CHILDREN,
-            page ->
-                page.prefixes().stream()
-                    .map(Location::getName)
-                    .forEach(jobId -> jobIdOfCopy.put(layout.getExpiredState(jobId), jobId)));
+    JobStateMachine.listJobIds(table)
+        .forEach(jobId -> jobIdOfCopy.put(layout.getExpiredState(jobId), jobId));
     table
         .getStore()
         .forEachPage(

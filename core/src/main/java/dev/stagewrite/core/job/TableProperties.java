@@ -42,7 +42,7 @@ public final class TableProperties {
     checks.putAll(changes);
     checks
         .entrySet()
-        .removeIf(check -> !check.getKey().startsWith(CHECK_PREFIX) || check.getValue().isEmpty());
+        .removeIf(check -> !StoredChecks.isCheckKey(check.getKey()) || check.getValue().isEmpty());
     return mode == WriteMode.COMPACT ? List.of() : List.copyOf(checks.values());
   }
 
@@ -76,7 +76,7 @@ public final class TableProperties {
         throw createRefusal(key, value, "expected true or false");
       }
     } else if (key.startsWith(PREFIX)
-        && (!key.startsWith(CHECK_PREFIX) || key.equals(CHECK_PREFIX))) {
+        && (!StoredChecks.isCheckKey(key) || key.equals(CHECK_PREFIX))) {
       throw createRefusal(
           key,
           value,

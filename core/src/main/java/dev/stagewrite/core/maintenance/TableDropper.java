@@ -11,10 +11,10 @@ import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
-import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.core.table.WriterVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -42,11 +42,7 @@ public final class TableDropper {
               "|",
               "_(jobs|exchange|pointers|states)/.*",
               "data/[^/]+/[0-9a-f]{2}/[0-9]+-" + UUID_PATTERN + "-[0-9]+\\.parquet",
-              "metadata/[0-9]+-"
-                  + UUID_PATTERN
-                  + "("
-                  + StoredChecks.POINTER_SUFFIX
-                  + ")?\\.metadata\\.json",
+              "metadata/[0-9]+-" + UUID_PATTERN + "(-c|-w[0-9]+)?\\.metadata\\.json",
               "metadata/[^/]+/(snap-[0-9]+|" + UUID_PATTERN + ")\\.avro(\\.checksums)?",
               ".*\\.probe-" + UUID_PATTERN));
   private static final int REPORTED_LOCATION_LIMIT = 100;
@@ -106,18 +102,23 @@ public final class TableDropper {
 
   /** Another engine's table has metadata files with the same names, but none of these objects. */
   private void checkTable() {
-    if (store.headObject(layout.getDropMarker()).isEmpty()
-        && store.headObject(layout.getPointerRecord(1)).isEmpty()
-        && store
-            .getObject(layout.getPointer())
-            .filter(
-                pointer -> TableHead.parseNumber(new String(pointer.content(), UTF_8)).isPresent())
-            .isEmpty()) {
+    Optional<String> pointerValue = findPointerValue();
+    pointerValue.ifPresent(value -> WriterVersion.checkPointerValue(table.getLocation(), value));
+    if (pointerValue.isEmpty()
+        && store.headObject(layout.getDropMarker()).isEmpty()
+        && store.headObject(layout.getPointerRecord(1)).isEmpty()) {
       lister.awaitFreshListings();
       if (listJobIds().isEmpty()) {
         throw StagewriteException.ofInvalidInput("No Stagewrite table at %s", table.getLocation());
       }
     }
+  }
+
+  private Optional<String> findPointerValue() {
+    return store
+        .getObject(layout.getPointer())
+        .map(pointer -> new String(pointer.content(), UTF_8))
+        .filter(value -> TableHead.parseNumber(value).isPresent());
   }
 
   /** Another tool copies a symbolic link as a link, which then leads to the original's files. */

@@ -22,6 +22,7 @@ import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.core.table.WriterVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -225,8 +226,7 @@ public final class TableRepairer {
         DiscardedVersions.discardVersions(editor, head, lastVersion);
         editor.removeSnapshots(
             droppedSnapshots.stream().map(Snapshot::snapshotId).collect(Collectors.toSet()));
-        PointerUpdate update =
-            table.prepareUpdate(pointer.orElseThrow().etag(), lastNumber + 1, head, editor);
+        PointerUpdate update = table.prepareUpdate(pointer.orElseThrow().etag(), lastNumber + 1);
         table.writeMetadata(update, editor);
         table.ensurePointerRecord(head);
         publishUpdate(update);
@@ -441,6 +441,7 @@ public final class TableRepairer {
   }
 
   private TableHead readHead(String value) {
+    WriterVersion.checkPointerValue(table.getLocation(), value);
     TableHead head;
     try {
       head =

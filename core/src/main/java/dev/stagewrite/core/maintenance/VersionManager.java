@@ -7,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.job.TableUpgrader;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.MountChecker;
@@ -230,7 +231,8 @@ public final class VersionManager {
       }
       MetadataEditor editor = new MetadataEditor(table, head);
       edit.accept(editor);
-      PointerUpdate update = table.prepareUpdate(head, editor);
+      TableUpgrader.prepareFirstUpdate(table, head);
+      PointerUpdate update = table.prepareUpdate(head);
       Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
       table.writeMetadata(update, editor);
 

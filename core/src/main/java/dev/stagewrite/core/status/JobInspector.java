@@ -10,7 +10,6 @@ import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.StateReconciler;
-import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reports on a table's jobs. It writes nothing, so it never resolves an intent. Thread-safe. */
@@ -164,13 +162,6 @@ public final class JobInspector {
 
   /** Returns the ids of the stored jobs, in order. A stale listing may omit recent jobs. */
   public Set<String> listJobIds() {
-    Set<String> jobIds = new TreeSet<>();
-    table
-        .getStore()
-        .forEachPage(
-            table.getLayout().getStatesPrefix(),
-            ObjectStore.Depth.CHILDREN,
-            page -> page.prefixes().forEach(prefix -> jobIds.add(prefix.getName())));
-    return jobIds;
+    return JobStateMachine.listJobIds(table);
   }
 }

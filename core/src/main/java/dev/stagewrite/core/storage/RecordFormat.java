@@ -77,9 +77,7 @@ public record RecordFormat<T>(
    */
   public T decodeRecord(byte[] content, Object source) {
     try {
-      Matcher header =
-          HEADER_PATTERN.matcher(
-              new String(content, 0, Math.min(content.length, MAXIMUM_HEADER_LENGTH), ISO_8859_1));
+      Matcher header = matchHeader(content);
       T value =
           header.lookingAt()
               ? decodeWithChecksum(content, header, source)
@@ -91,6 +89,17 @@ public record RecordFormat<T>(
     } catch (IOException | IllegalArgumentException e) {
       throw Json.describeDecodingFailure(source, e);
     }
+  }
+
+  /** Returns the version of a record that {@link #decodeRecord} accepts. */
+  public static int parseVersion(byte[] content) {
+    Matcher header = matchHeader(content);
+    return header.lookingAt() ? Integer.parseInt(header.group(1)) : 1;
+  }
+
+  private static Matcher matchHeader(byte[] content) {
+    return HEADER_PATTERN.matcher(
+        new String(content, 0, Math.min(content.length, MAXIMUM_HEADER_LENGTH), ISO_8859_1));
   }
 
   /** Reads the record at {@code location}, or returns empty if there is none. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -42,6 +43,7 @@ public final class CatalogPointer implements VersionPointer {
   private final AtomicInteger failedFenceCount = new AtomicInteger();
   private volatile String lastRefusal = "";
   private volatile @Nullable TableHead knownHead;
+  private @Nullable List<String> foundStatePaths;
 
   CatalogPointer(Environment environment, Location name) {
     this.environment = environment;
@@ -87,11 +89,31 @@ public final class CatalogPointer implements VersionPointer {
 
   /** Returns the keys of the states under each other name that the table has had. */
   public List<TableLayout> listOtherLayouts(TableHead head) {
-    return new JobProperties(head)
-        .listStatePaths().stream()
-            .filter(path -> !path.equals(formatStatePath(name)))
-            .map(path -> new TableLayout(getStateLocation().resolve(path)))
-            .toList();
+    return listStatePaths(head).stream()
+        .filter(path -> !path.equals(formatStatePath(name)))
+        .map(path -> new TableLayout(getStateLocation().resolve(path)))
+        .toList();
+  }
+
+  /** Returns the paths below the state location that can hold the states of the table's jobs. */
+  List<String> listStatePaths(TableHead head) {
+    List<String> recordedPaths = new JobProperties(head).listStatePaths();
+    // Release 0.2.0 recorded no path. The first commit of this release records those that it finds.
+    boolean mayLackPaths =
+        WriterVersion.admitsEarlierReleases(head)
+            && head.metadata().properties().keySet().stream()
+                .anyMatch(key -> key.startsWith(TableHead.JOB_PROPERTY_PREFIX));
+    return mayLackPaths
+        ? Stream.concat(recordedPaths.stream(), searchStatePaths(head).stream()).distinct().toList()
+        : recordedPaths;
+  }
+
+  private synchronized List<String> searchStatePaths(TableHead head) {
+    if (foundStatePaths == null) {
+      foundStatePaths =
+          new StatePathFinder(environment, getStateLocation()).findPaths(head.metadata().uuid());
+    }
+    return foundStatePaths;
   }
 
   /** Returns the head that this pointer loaded last, and loads one only if there is none. */

@@ -84,12 +84,14 @@ public record JobProperties(TableHead head) {
   public Map<String, String> encodeCommit(Table table, String jobId, Object result) {
     ObjectNode value =
         Json.MAPPER.<ObjectNode>valueToTree(result).put(UUID_FIELD, head.metadata().uuid());
-    Set<String> paths = new TreeSet<>(listStatePaths());
+    Set<String> paths = new TreeSet<>(((CatalogPointer) table.getPointer()).listStatePaths(head));
     paths.add(CatalogPointer.formatStatePath(table.getLocation()));
     return Map.of(
         TableHead.JOB_PROPERTY_PREFIX + jobId,
         new String(FORMAT.encodeRecord(value), UTF_8),
         STATE_PATHS_PROPERTY,
-        new String(Json.encodeValue(paths), UTF_8));
+        new String(Json.encodeValue(paths), UTF_8),
+        WriterVersion.PROPERTY_KEY,
+        WriterVersion.PROPERTY_VALUE);
   }
 }

@@ -19,7 +19,7 @@ public final class MetadataChecksum {
   private MetadataChecksum() {}
 
   /** Returns the JSON object {@code content} with a checksum. */
-  static byte[] addChecksum(byte[] content) {
+  public static byte[] addChecksum(byte[] content) {
     ByteBuffer result = ByteBuffer.allocate(CONTENT_OFFSET + content.length + 1);
     result
         .position(CONTENT_OFFSET)

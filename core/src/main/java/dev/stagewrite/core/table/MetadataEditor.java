@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -99,12 +98,6 @@ public final class MetadataEditor {
     }
     root.put("next-row-id", nextRowId);
     return assigned;
-  }
-
-  Map<String, String> getProperties() {
-    return root.path("properties")
-        .propertyStream()
-        .collect(Collectors.toMap(Map.Entry::getKey, property -> property.getValue().asText()));
   }
 
   public String getTableUuid() {

@@ -22,7 +22,7 @@ record ObjectPointer(Table table) implements VersionPointer {
   @Override
   public PreparedUpdate prepareCommit(
       @Nullable TableHead base, MetadataEditor editor, long openedAtMillis) {
-    PointerUpdate update = table.prepareUpdate(base, editor);
+    PointerUpdate update = table.prepareUpdate(base);
     Location metadataFile = table.getLayout().getMetadataFile(update.pointerValue());
     return new PreparedUpdate(
         update, Map.of(metadataFile, () -> editor.encodeMetadata(metadataFile)));
@@ -71,7 +71,7 @@ record ObjectPointer(Table table) implements VersionPointer {
           damage.get());
     }
     MetadataEditor editor = new MetadataEditor(table, head);
-    PointerUpdate fence = table.prepareUpdate(head, editor);
+    PointerUpdate fence = table.prepareUpdate(head);
     table.writeMetadata(fence, editor);
     table.ensurePointerRecord(head);
     if (applyUpdate(fence)) {

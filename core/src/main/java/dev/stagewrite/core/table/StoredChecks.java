@@ -22,9 +22,6 @@ public final class StoredChecks {
   /** With a name, the table property that holds the SQL of a check. */
   public static final String PROPERTY_PREFIX = "stagewrite.check.";
 
-  /** Ends a pointer value that earlier releases refuse. Release 0.1.0 would not run the checks. */
-  public static final String POINTER_SUFFIX = "-c";
-
   /** With a digest of a check's SQL, the table property that holds the check's scope. */
   public static final String SCOPE_PROPERTY_PREFIX = "stagewrite.check-scope.";
 
@@ -35,18 +32,9 @@ public final class StoredChecks {
 
   private StoredChecks() {}
 
-  /**
-   * Returns the suffix of the pointer value that follows {@code base}. It starts when a check is
-   * added or changed, so that a table stays open to release 0.2.0 during an upgrade.
-   */
-  static String choosePointerSuffix(@Nullable TableHead base, Map<String, String> newProperties) {
-    Map<String, String> checks = selectChecks(newProperties);
-    boolean hasSuffix =
-        !checks.isEmpty()
-            && (base == null
-                || base.pointerValue().endsWith(POINTER_SUFFIX)
-                || !base.metadata().properties().entrySet().containsAll(checks.entrySet()));
-    return hasSuffix ? POINTER_SUFFIX : "";
+  /** Returns whether the table property {@code key} holds a check that commits must run. */
+  public static boolean isCheckKey(String key) {
+    return key.startsWith(PROPERTY_PREFIX) && !key.startsWith(WriterVersion.PROPERTY_PREFIX);
   }
 
   /**
@@ -123,7 +111,7 @@ public final class StoredChecks {
 
   private static Map<String, String> selectChecks(Map<String, String> properties) {
     Map<String, String> checks = new TreeMap<>(properties);
-    checks.keySet().removeIf(key -> !key.startsWith(PROPERTY_PREFIX));
+    checks.keySet().removeIf(key -> !isCheckKey(key));
     return checks;
   }
 }

@@ -159,10 +159,13 @@ public final class Table {
    * Reads the pointer and its metadata; returns empty if no version was ever committed.
    *
    * @throws StagewriteException CORRUPT_DATA if the pointer was lost or restored (rule 25);
-   *     INVALID_INPUT if the table was copied or moved to this location
+   *     INVALID_INPUT if the table was copied or moved to this location; UNSUPPORTED_FORMAT if a
+   *     later release wrote it (rule 28)
    */
   public Optional<TableHead> findHead() {
-    return pointer.readHead(/* isWriter= */ true).map(this::checkLocation);
+    Optional<TableHead> head = pointer.readHead(/* isWriter= */ true).map(this::checkLocation);
+    head.ifPresent(found -> WriterVersion.checkHead(location, found));
+    return head;
   }
 
   /**
@@ -307,21 +310,17 @@ public final class Table {
   /**
    * Names the metadata that follows {@code base}, which is null for a new table. Writes nothing.
    */
-  public PointerUpdate prepareUpdate(@Nullable TableHead base, MetadataEditor editor) {
+  public PointerUpdate prepareUpdate(@Nullable TableHead base) {
     return prepareUpdate(
-        base == null ? null : base.pointerEtag(),
-        base == null ? 1 : base.getNumber() + 1,
-        base,
-        editor);
+        base == null ? null : base.pointerEtag(), base == null ? 1 : base.getNumber() + 1);
   }
 
   /** Names new metadata with {@code number}. Only a repair skips numbers. */
-  public PointerUpdate prepareUpdate(
-      @Nullable String baseEtag, long number, @Nullable TableHead base, MetadataEditor editor) {
+  public PointerUpdate prepareUpdate(@Nullable String baseEtag, long number) {
     return new PointerUpdate(
         baseEtag,
         String.format(Locale.ROOT, "%05d-%s", number, environment.generateUuid())
-            + StoredChecks.choosePointerSuffix(base, editor.getProperties()));
+            + WriterVersion.POINTER_SUFFIX);
   }
 
   /**

@@ -46,8 +46,10 @@ public record TableHead(
 
   static final String SPEC_ID_PROPERTY = "stagewrite.spec-id";
   static final String ROLLED_BACK_PROPERTY = "stagewrite.rolled-back-versions";
+
+  /** The suffix is the {@link WriterVersion}, or release 0.3.0's mark of stored checks. */
   private static final Pattern POINTER_PATTERN =
-      Pattern.compile("([0-9]{5,18})-[0-9a-f-]{36}(" + StoredChecks.POINTER_SUFFIX + ")?");
+      Pattern.compile("([0-9]{5,18})-([0-9a-f-]{36})(-c|-w[0-9]{1,9})?");
 
   /** Creates the head of a table outside a catalog. */
   public TableHead(

@@ -30,23 +30,9 @@ class RecoveryKnownIssuesTest {
     byte[] backup = fixture.store.readObject(table.getLayout().getPointer());
     new VersionManager(table).createTag("audit", null, false);
     ReleasedFormat.downgradeTable(fixture);
-    table.writeFile(table.getLayout().getPointer(), backup);
+    table.writeFile(table.getLayout().getPointer(), ReleasedFormat.downgradePointer(backup));
 
     Throwable refusal = catchThrowable(() -> fixture.commitJob("second", APPEND, "b"));
-
-    expectFailure(() -> assertThat(refusal).isNotNull());
-  }
-
-  @Test
-  void idThatEarlierReleaseExpiredIsRefusedWithoutState() {
-    fixture.commitJob("first", APPEND, "a");
-    fixture.commitJob("second", OVERWRITE, "b");
-    new VersionManager(table).expireVersions(Duration.ZERO, 1, false);
-    fixture.store.deleteObjects(
-        List.of(
-            table.getLayout().getExpiredState("first"), table.getLayout().getJobState("first")));
-
-    Throwable refusal = catchThrowable(() -> fixture.commitJob("first", APPEND, "a"));
 
     expectFailure(() -> assertThat(refusal).isNotNull());
   }

@@ -58,6 +58,7 @@ class TableRepairerTest {
     }
     if (isReleasedFormat) {
       ReleasedFormat.downgradeTable(fixture);
+      pointerValues.replaceAll(ReleasedFormat::downgradePointer);
     }
     fixture.store.getObjects().remove(pointer);
     if (restoredVersion > 0) {

@@ -6,7 +6,6 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.Catalogs;
@@ -150,18 +149,38 @@ class CatalogJobIdTest {
     }
   }
 
-  /** Expected to fail: release 0.2.0 did not record the names of a table. */
+  /** Release 0.2.0 did not record the names of a table. */
   @Test
-  void knownIssueRenameForgetsJobOfUnrecordedName() {
+  void jobOfUnrecordedNameFollowsRename() {
     CommitResult result = fixture.commitJob("first", APPEND, "a");
     fixture.commitJob("second", OVERWRITE, "b");
     engine.expireVersion(1);
-    engine.changeTable(table -> table.updateProperties().remove("stagewrite.state-paths").commit());
+    engine.changeTable(
+        table ->
+            table
+                .updateProperties()
+                .remove("stagewrite.state-paths")
+                .remove(WriterVersion.PROPERTY_KEY)
+                .commit());
     catalog.backend.renameTable(INVOICES, CHARGES);
-    CommitResult actual = openJob(CHARGES, "first", APPEND).state().result();
 
-    assertThatThrownBy(() -> assertThat(actual).isEqualTo(result))
-        .isInstanceOf(AssertionError.class);
+    assertThat(openJob(CHARGES, "first", APPEND).state().result()).isEqualTo(result);
+    commitJob(CHARGES, "third", APPEND);
+    assertThat(openJob(CHARGES, "first", APPEND).state().result()).isEqualTo(result);
+  }
+
+  @Test
+  void tableOfLaterReleaseIsOnlyRead() {
+    fixture.commitJob("first", APPEND, "a");
+    engine.changeTable(
+        table ->
+            table.updateProperties().set(WriterVersion.PROPERTY_PREFIX + 4, "SELECT 1").commit());
+
+    assertFailure(
+        () -> fixture.commitJob("second", APPEND, "b"),
+        ErrorCode.UNSUPPORTED_FORMAT,
+        "minimumWriterVersion=4");
+    assertThat(fixture.readRows()).containsExactly("a");
   }
 
   private Table openTable(TableIdentifier name) {

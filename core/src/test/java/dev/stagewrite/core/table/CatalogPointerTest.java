@@ -149,7 +149,8 @@ class CatalogPointerTest extends VersionPointerContract {
     fixture.commitJob("last", APPEND, "d");
     assertThat(fixture.table.loadHead().metadata().properties().keySet())
         .filteredOn(key -> key.matches("stagewrite.*|gc.*"))
-        .containsExactlyInAnyOrder("stagewrite.job.last", "stagewrite.state-paths");
+        .containsExactlyInAnyOrder(
+            "stagewrite.job.last", "stagewrite.state-paths", WriterVersion.PROPERTY_KEY);
   }
 
   @Test

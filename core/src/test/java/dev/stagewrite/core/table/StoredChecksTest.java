@@ -9,34 +9,16 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.maintenance.TableCopier;
-import dev.stagewrite.core.maintenance.TableDropper;
-import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class StoredChecksTest {
-  /** The pointer values that releases 0.1.0 and 0.2.0 accept. */
-  private static final Pattern RELEASED_PATTERN = Pattern.compile("[0-9]{5,18}-[0-9a-f-]{36}");
-
   private static final String CHECK = StoredChecks.PROPERTY_PREFIX + "positive";
 
   private final TestTable fixture = new TestTable();
-
-  @Test
-  void earlierReleasesRefusePointerWhileTableHasNewCheck() {
-    assertThat(commitProperties("first", Map.of())).matches(RELEASED_PATTERN);
-    assertThat(commitProperties("second", Map.of(CHECK, "FROM t"))).doesNotMatch(RELEASED_PATTERN);
-    new VersionManager(fixture.table).createTag("audit", null, false);
-    assertThat(commitProperties("third", Map.of())).doesNotMatch(RELEASED_PATTERN);
-    assertThat(commitProperties("fourth", Map.of(CHECK, ""))).matches(RELEASED_PATTERN);
-
-    new TableDropper(fixture.table).dropTable(false);
-    assertThat(fixture.listPaths("")).isEmpty();
-  }
 
   @Test
   void checkKeepsItsScopeInCopies() {
@@ -70,7 +52,7 @@ class StoredChecksTest {
         .noneMatch(key -> key.startsWith("stagewrite.check"));
   }
 
-  private String commitProperties(String jobId, Map<String, String> properties) {
+  private void commitProperties(String jobId, Map<String, String> properties) {
     new JobOpener(fixture.table)
         .openJob(
             jobId,
@@ -84,6 +66,5 @@ class StoredChecksTest {
     Committer committer = new Committer(Job.load(fixture.table, jobId));
     committer.setChecker((proposal, checks) -> {}, List.of());
     committer.commitJob();
-    return fixture.table.loadHead().pointerValue();
   }
 }

@@ -3,16 +3,26 @@ package dev.stagewrite.core.testing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.MetadataChecksum;
+import dev.stagewrite.core.table.Table;
 
-/** Makes the objects of a table look as if release 0.1.0 had written them. */
+/** Makes the objects of a table look as if an earlier release had written them. */
 public final class ReleasedFormat {
+  private static final String SUFFIX = "-w3";
+
   private ReleasedFormat() {}
 
-  /** Removes the pointer records, every checksum of a file and the table UUID of every state. */
+  /**
+   * As in release 0.1.0, removes the pointer records, every checksum of a file and the table UUID
+   * of every state.
+   */
   public static void downgradeTable(TestTable fixture) {
+    removeWriterVersion(fixture);
     for (String path : fixture.listPaths("")) {
       Location location = TestTable.LOCATION.resolve(path);
       String content = new String(fixture.store.readObject(location), ISO_8859_1);
@@ -22,7 +32,7 @@ public final class ReleasedFormat {
         fixture.table.writeFile(
             location,
             content
-                .replaceFirst("3,\"crc32c\":-?\\d+", "1")
+                .replaceFirst("2,\"crc32c\":-?\\d+", "1")
                 .replaceAll(",\"(generations\":\\[.*?]|tableUuid\":\".*?\"|isExpired\":\\w+)", "")
                 .getBytes(ISO_8859_1));
       } else if (path.startsWith("metadata/")) {
@@ -44,5 +54,53 @@ public final class ReleasedFormat {
     return "{\"formatVersion\":%d%s,\"value\":%s}"
         .formatted(formatVersion, checksum, new String(content, UTF_8))
         .getBytes(UTF_8);
+  }
+
+  /** As in releases 0.2.0 and 0.3.0, removes the suffix of every pointer value. */
+  public static void removeWriterVersion(TestTable fixture) {
+    for (String path : fixture.listPaths("")) {
+      Location location = TestTable.LOCATION.resolve(path);
+      byte[] stored = fixture.store.readObject(location);
+      String content = new String(stored, UTF_8).replace(SUFFIX, "");
+      if (path.endsWith("version-hint.text")) {
+        fixture.table.writeFile(location, content.getBytes(UTF_8));
+      } else if (path.matches("_pointers/.*|_states/.*")) {
+        fixture.table.writeFile(location, encodeRecord(2, parseValue(content.getBytes(UTF_8))));
+      } else if (path.endsWith(".metadata.json")) {
+        ObjectNode metadata = Json.decodeValue(content.getBytes(UTF_8), ObjectNode.class);
+        boolean hasChecksum = metadata.remove("stagewrite-crc32c") != null;
+        byte[] json = Json.encodeValue(metadata);
+        fixture.store.getObjects().remove(location);
+        fixture.table.writeFile(
+            TestTable.LOCATION.resolve(path.replace(SUFFIX, "")),
+            hasChecksum ? MetadataChecksum.addChecksum(json) : json);
+      }
+    }
+  }
+
+  /** Returns the content of a version pointer without the minimum writer version. */
+  public static byte[] downgradePointer(byte[] content) {
+    return new String(content, UTF_8).replace(SUFFIX, "").getBytes(UTF_8);
+  }
+
+  /** Stores the plan and the state of {@code job} as version 2, and loads the job again. */
+  public static Job downgradeJob(Job job) {
+    Table table = job.getTable();
+    Location planLocation =
+        table.getLayout().getPlanPrefix(job.getId(), job.getPlanId()).resolve("plan");
+    byte[] plan = encodeRecord(2, job.getPlan());
+    table.writeFile(planLocation, plan);
+    Location stateLocation = table.getLayout().getJobState(job.getId());
+    table.writeFile(
+        stateLocation,
+        encodeRecord(
+            2,
+            parseValue(table.getStore().readObject(stateLocation))
+                .put("planHash", Digests.computeSha256(plan))));
+    return Job.load(table, job.getId());
+  }
+
+  private static ObjectNode parseValue(byte[] record) {
+    return Json.decodeValue(record, ObjectNode.class).withObjectProperty("value");
   }
 }

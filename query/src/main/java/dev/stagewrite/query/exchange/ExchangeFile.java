@@ -7,4 +7,4 @@ import dev.stagewrite.core.storage.Payload;
  *
  * @param description the {@code producer} of the batch's record
  */
-public record ExchangeFile(Payload payload, long rowCount, Object description) {}
+public record ExchangeFile(Payload payload, long rowCount, ExchangeOutput description) {}

@@ -77,8 +77,7 @@ public final class ExchangeIndex {
    */
   public void addFragment(Fragment fragment) {
     int stageIndex = job.getPlan().getStageIndex(fragment.batchIndex());
-    if (!(stages.getPlan().stages().get(stageIndex).sink() instanceof ExchangeSink sink)
-        || sink.isParquet()
+    if (!(stages.getPlan().stages().get(stageIndex).sink() instanceof ExchangeSink)
         || job.getKnownBatchCount(stageIndex).isEmpty()
         || fragment.stageGeneration() != job.getGeneration(stageIndex)) {
       return;

@@ -22,8 +22,7 @@ public record StageCopies(
   /** Reads the copies of a decided stage's batches outside {@code missingOffsets}. */
   public static StageCopies readCopies(Job job, int stageIndex, BitSet missingOffsets) {
     JobStages stages = new JobStages(job);
-    if (!(stages.getPlan().stages().get(stageIndex).sink() instanceof ExchangeSink sink)
-        || sink.isParquet()) {
+    if (!(stages.getPlan().stages().get(stageIndex).sink() instanceof ExchangeSink)) {
       return NONE;
     }
     return new StageCopies(

@@ -84,8 +84,7 @@ final class BatchComputation implements AutoCloseable {
   }
 
   void computeResult(List<BatchSource> sources) {
-    boolean isDivisible =
-        task.isDivisible() && sources.stream().noneMatch(ParquetExchangeScan.class::isInstance);
+    boolean isDivisible = task.isDivisible();
     Iterator<Strategy> strategies =
         (isDivisible && !task.readsSortRanges() ? DIVISIBLE_STRATEGIES : INDIVISIBLE_STRATEGIES)
             .iterator();

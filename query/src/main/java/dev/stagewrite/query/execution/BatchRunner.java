@@ -81,6 +81,7 @@ public final class BatchRunner implements AutoCloseable {
    */
   public BatchRunner(
       Job job, EngineSettings settings, EngineCache engineCache, MemoryPool memoryPool) {
+    job.checkPlanVersion();
     this.job = job;
     this.stages = new JobStages(job);
     this.plan = stages.getPlan();
@@ -99,11 +100,7 @@ public final class BatchRunner implements AutoCloseable {
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
     this.fetcher =
         new SourceFetcher(
-            stages,
-            engines,
-            settings.scratchRoot(),
-            scratchSpace,
-            memoryPool.getEncoderHeapBytes() / 3);
+            stages, engines, settings.scratchRoot(), memoryPool.getEncoderHeapBytes() / 3);
   }
 
   /**

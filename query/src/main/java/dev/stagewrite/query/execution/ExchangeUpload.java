@@ -14,7 +14,6 @@ import dev.stagewrite.query.exchange.ExchangeFile;
 import dev.stagewrite.query.exchange.ExchangeOutput;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.exchange.LocationHint;
-import dev.stagewrite.query.exchange.ParquetExchange;
 import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.exchange.block.RowType;
 import dev.stagewrite.query.plan.ExchangeSink;
@@ -60,27 +59,20 @@ final class ExchangeUpload implements BatchSink {
   public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
     StagePlan stage = task.getStage();
     String sql = isUnreduced ? requireNonNull(stage.hints().unreducedSql()) : stage.sql();
-    if (sink.isParquet()) {
-      query.prepareQuery(sql);
-      file = ParquetExchange.writeRows(query.getEngine().getEngine(), sink, sql);
-    } else {
-      RowType rowType = query.getEngine().getRowType(sink);
-      ResultStream rows =
-          query.prepareQuery(ExchangeWriter.formatQuery(sink, sql, query.findEnumColumns(sql)));
-      writer.loadRanges(query.getEngine().getEngine());
-      writer.writeRows(rows, rowType, keyFilter);
-    }
+    RowType rowType = query.getEngine().getRowType(sink);
+    ResultStream rows =
+        query.prepareQuery(ExchangeWriter.formatQuery(sink, sql, query.findEnumColumns(sql)));
+    writer.loadRanges(query.getEngine().getEngine());
+    writer.writeRows(rows, rowType, keyFilter);
   }
 
   @Override
   public void finishOutput(long inputRowCount) {
-    if (file == null) {
-      file = writer.finishFile(isUnreduced);
-    }
+    file = writer.finishFile(isUnreduced);
     if (task.getStage().hints().unreducedSql() != null && !isUnreduced) {
       reductions.addMeasurement(task.stageIndex(), inputRowCount, file.rowCount());
     } else if (isUnreduced) {
-      reductions.addUnreducedOutput(task.stageIndex(), (ExchangeOutput) file.description());
+      reductions.addUnreducedOutput(task.stageIndex(), file.description());
     }
   }
 
@@ -96,12 +88,12 @@ final class ExchangeUpload implements BatchSink {
         Math.min(
             MAXIMUM_INLINE_BYTES,
             MAXIMUM_STAGE_INLINE_BYTES / job.getKnownBatchCount(task.stageIndex()).orElseThrow());
-    if (current.payload().getSizeBytes() <= inlineLimitBytes
-        && task.lostRecord() == null
-        && current.description() instanceof ExchangeOutput output) {
+    if (current.payload().getSizeBytes() <= inlineLimitBytes && task.lostRecord() == null) {
       file =
           new ExchangeFile(
-              current.payload(), current.rowCount(), output.withContent(current.payload()));
+              current.payload(),
+              current.rowCount(),
+              current.description().withContent(current.payload()));
     } else if (current.rowCount() > 0) {
       FileMetrics metrics = FileMetrics.ofRowCount(current.rowCount());
 
@@ -133,18 +125,17 @@ final class ExchangeUpload implements BatchSink {
     Fragment lostRecord = task.lostRecord();
     return lostRecord == null || location == null
         ? Optional.empty()
-        : new LocationHint(location, (ExchangeOutput) requireNonNull(file).description())
-            .toReplacement(lostRecord);
+        : new LocationHint(location, requireNonNull(file).description()).toReplacement(lostRecord);
   }
 
   @Override
   public Optional<Fragment> stageFragment() {
-    Object description = requireNonNull(file).description();
+    ExchangeOutput description = requireNonNull(file).description();
     Fragment lostRecord = task.lostRecord();
     if (lostRecord == null) {
       return attempt.stageFragment(Json.MAPPER.valueToTree(description));
     }
-    LocationHint.writeHint(job, lostRecord, location, (ExchangeOutput) description);
+    LocationHint.writeHint(job, lostRecord, location, description);
     return Optional.of(lostRecord);
   }
 

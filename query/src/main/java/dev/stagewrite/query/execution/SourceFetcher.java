@@ -1,11 +1,9 @@
 package dev.stagewrite.query.execution;
 
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.query.engine.ScratchSpace;
 import dev.stagewrite.query.exchange.ExchangeFetcher;
 import dev.stagewrite.query.exchange.ExchangeIndex;
 import dev.stagewrite.query.exchange.FetchedExchange;
-import dev.stagewrite.query.exchange.ParquetExchange;
 import dev.stagewrite.query.exchange.block.SortedRows;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.input.PinnedInput;
@@ -38,11 +36,11 @@ final class SourceFetcher implements AutoCloseable {
   private final JobStages stages;
   private final QueryPlan plan;
   private final JoinFilterEvaluator joinFilters;
-  private final ScratchSpace scratchSpace;
+
   private final long sortHeapBytes;
   private final InputFetcher inputFetcher;
   private final ExchangeFetcher exchangeFetcher;
-  private final ParquetExchange parquetExchange;
+
   private final Map<StageSource, SharedSource> sharedSources = new ConcurrentHashMap<>();
 
   private static final class SharedSource {
@@ -62,23 +60,18 @@ final class SourceFetcher implements AutoCloseable {
     }
   }
 
-  SourceFetcher(
-      JobStages stages,
-      EnginePool engines,
-      Path scratchRoot,
-      ScratchSpace scratchSpace,
-      long sortHeapBytes) {
+  SourceFetcher(JobStages stages, EnginePool engines, Path scratchRoot, long sortHeapBytes) {
+
     this.sortHeapBytes = sortHeapBytes;
     Job job = stages.getJob();
     this.stages = stages;
     this.joinFilters =
         new JoinFilterEvaluator(engines, job.getTable().getEnvironment().parallelism().executor());
     this.plan = stages.getPlan();
-    this.scratchSpace = scratchSpace;
+
     this.inputFetcher =
         new InputFetcher(job.getTable().getEnvironment(), scratchRoot, job::getAttachment);
     this.exchangeFetcher = new ExchangeFetcher(job, new ExchangeIndex(stages), scratchRoot);
-    this.parquetExchange = new ParquetExchange(job);
   }
 
   boolean isEvaluatingJoinFilter() {
@@ -159,18 +152,6 @@ final class SourceFetcher implements AutoCloseable {
           ExchangeRange.ofAll(0),
           new SortedRows(sortHeapBytes));
     }
-    if (sink.isParquet()) {
-      return new ParquetExchangeScan(
-          source.viewName(),
-          scratchSpace,
-          files ->
-              ExchangeScan.formatView(
-                  plan,
-                  source,
-                  sink,
-                  parquetExchange.fetchPartition(sink, range.firstPart(), files)));
-    }
-
     return new ExchangeScan(
         plan,
         source,

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.plan;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,32 +13,22 @@ import org.jspecify.annotations.Nullable;
  *     if no consumer is PARTITIONED. Keys that must meet need equal types, without a collation.
  * @param partitionCount the number of exchange partitions. The sides of a join need not agree on
  *     it.
- * @param isParquet whether the segments are Parquet files, as in a job of format version 1
  * @param ranges if not null, replaces the hash of {@code keyColumns}
  */
+@JsonIgnoreProperties("isParquet") // Plans of format version 2 have it.
 public record ExchangeSink(
     List<ExchangeColumn> columns,
     List<String> keyColumns,
     int partitionCount,
-    boolean isParquet,
     @Nullable RangePartitioning ranges)
     implements StageSink {
-  /** Creates a sink without ranges. */
-  public ExchangeSink(
-      List<ExchangeColumn> columns,
-      List<String> keyColumns,
-      int partitionCount,
-      boolean isParquet) {
-    this(columns, keyColumns, partitionCount, isParquet, null);
-  }
-
   /** Creates a sink whose partition count is chosen later. */
   public ExchangeSink(List<ExchangeColumn> columns, List<String> keyColumns) {
-    this(columns, keyColumns, 1, false);
+    this(columns, keyColumns, 1, null);
   }
 
   /** Returns the same sink with another number of partitions. */
   public ExchangeSink withPartitionCount(int count) {
-    return new ExchangeSink(columns, keyColumns, count, isParquet, ranges);
+    return new ExchangeSink(columns, keyColumns, count, ranges);
   }
 }

@@ -4,19 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.predicate.InputFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query plan of format version 1, which runs the user's SQL unchanged in every batch.
+ * A query plan of format version 1, which is never run. It is read for the SQL, the inputs and the
+ * stage count of a committed version.
  *
  * @param sql one SELECT without a terminator, which can be put in parentheses
  * @param reason why the query has its class
@@ -45,9 +43,6 @@ record QueryPlanV1(
     @Nullable Map<String, Set<String>> enumCandidates,
     long targetFileSizeBytes,
     List<String> checks) {
-  /** The assumed input size of a reducer, for which the plan has no estimate. */
-  private static final long REDUCER_INPUT_BYTES = 160_000_000;
-
   /**
    * The job's only exchange. Map batches have the lowest indexes, and the reducer of bucket b has
    * the index mapCount + b.
@@ -70,43 +65,21 @@ record QueryPlanV1(
     return enumCandidates == null ? Set.of() : enumCandidates.getOrDefault(input.name(), Set.of());
   }
 
-  /** Returns the equivalent graph of one or two stages. */
+  /** Returns a plan with the same scans, in one or two stages. */
   QueryPlan convertPlan() {
     List<StagePlan> stages = new ArrayList<>();
     List<StageSource> sources = new ArrayList<>();
-    StageHints hints = StageHints.NONE;
     if (splitInput != null && exchange != null) {
       stages.add(
-          new StagePlan(
-              "SELECT %s FROM %s WHERE %s"
-                  .formatted(
-                      exchange.columns().stream()
-                          .map(column -> Sql.quoteIdentifier(column.name()))
-                          .collect(Collectors.joining(", ")),
-                      Sql.quoteIdentifier(splitInput.name()),
-                      formatCondition(splitInput)),
+          createStage(
               "scan " + splitInput.name(),
               List.of(convertScan(splitInput, ReadMode.SPLIT)),
-              new ExchangeSink(
-                  exchange.columns().stream().map(ExchangeColumn::of).toList(),
-                  exchange.keyColumns(),
-                  exchange.bucketCount(),
-                  true),
-              0,
-              0,
-              Reproducibility.NONE,
-              true,
-              hints));
-      sources.add(
-          new ExchangeSource(splitInput.name(), 0, ReadMode.PARTITIONED, splitInput.name()));
-      hints = StageHints.NONE;
+              new ExchangeSink(List.of(), exchange.keyColumns())));
     } else if (splitInput != null) {
       sources.add(convertScan(splitInput, ReadMode.SPLIT));
     }
     smallInputs.forEach(input -> sources.add(convertScan(input, ReadMode.WHOLE)));
-    stages.add(
-        new StagePlan(
-            sql, method, sources, new TableSink(), 0, 0, Reproducibility.NONE, true, hints));
+    stages.add(createStage(method, sources, new TableSink()));
     return new QueryPlan(
         sql,
         session,
@@ -121,24 +94,14 @@ record QueryPlanV1(
         InputReport.EMPTY);
   }
 
-  /** Returns the description of the batch at {@code offset} in a stage of a converted plan. */
+  /** Returns the files that a batch of a converted plan reads. */
   static BatchDescription convertBatch(
       QueryPlan plan, int mapCount, int stageIndex, int offset, BatchInput input) {
-    List<StageSource> sources = plan.stages().get(stageIndex).sources();
-    if (sources.isEmpty() || sources.get(0).mode() == ReadMode.WHOLE) {
-      return BatchDescription.EMPTY;
-    }
-    String viewName = sources.get(0).viewName();
-    if (stageIndex == 0) {
-      return BatchDescription.of(viewName, input);
-    }
-    int partitionCount = ((ExchangeSink) plan.stages().get(0).sink()).partitionCount();
-    return new BatchDescription(
-        Map.of(),
-        Map.of(
-            viewName,
-            new ExchangeRange(
-                0, mapCount, offset, offset + 1, partitionCount, REDUCER_INPUT_BYTES)));
+    return plan.stages().get(stageIndex).listScans().stream()
+        .filter(scan -> scan.mode() == ReadMode.SPLIT)
+        .findFirst()
+        .map(scan -> BatchDescription.of(scan.viewName(), input))
+        .orElse(BatchDescription.EMPTY);
   }
 
   private ScanSource convertScan(PinnedInput input, ReadMode mode) {
@@ -152,7 +115,8 @@ record QueryPlanV1(
         getEnumCandidates(input));
   }
 
-  private static String formatCondition(PinnedInput input) {
-    return InputFilter.combineFilters(InputFilter.Operator.AND, input.filters()).formatCondition();
+  private StagePlan createStage(String description, List<StageSource> sources, StageSink sink) {
+    return new StagePlan(
+        sql, description, sources, sink, 0, 0, Reproducibility.NONE, true, StageHints.NONE);
   }
 }

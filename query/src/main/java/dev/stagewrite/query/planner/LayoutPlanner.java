@@ -197,7 +197,6 @@ final class LayoutPlanner {
                 columns,
                 carriesSortKey() ? List.of(RangeSampler.SORT_KEY.name()) : List.copyOf(keyColumns),
                 1,
-                false,
                 ranges),
             // The partition of a row with a frequent key depends on the row's position.
             lastStage.reproducibility() == Reproducibility.SAME_ORDER

@@ -170,10 +170,9 @@ class BlockRoundTripTest {
     BlockScanFunction function = new BlockScanFunction(engine, 0);
     try (RowType rowType = new RowType(engine, sink.columns())) {
       ExchangeOutput expected =
-          (ExchangeOutput) writeRows(strings, sink, rowType, Reproducibility.NONE).description();
+          writeRows(strings, sink, rowType, Reproducibility.NONE).description();
       enumIndexes = Set.of(1);
-      ExchangeOutput actual =
-          (ExchangeOutput) writeRows(enums, sink, rowType, Reproducibility.NONE).description();
+      ExchangeOutput actual = writeRows(enums, sink, rowType, Reproducibility.NONE).description();
 
       assertThat(
               engine
@@ -282,8 +281,7 @@ class BlockRoundTripTest {
   private String computeDigest(String sql, Reproducibility reproducibility) {
     ExchangeSink sink = createSink(sql, 4);
     try (RowType rowType = new RowType(engine, sink.columns())) {
-      return ((ExchangeOutput) writeRows(sql, sink, rowType, reproducibility).description())
-          .digest();
+      return writeRows(sql, sink, rowType, reproducibility).description().digest();
     }
   }
 

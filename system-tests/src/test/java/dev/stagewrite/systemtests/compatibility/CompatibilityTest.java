@@ -1,9 +1,13 @@
 package dev.stagewrite.systemtests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.status.JobInspector;
@@ -13,12 +17,15 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.adaptive.StageResolver;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.inspect.TableVerifier;
+import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.planner.QueryPlanner;
 import dev.stagewrite.store.StoreNode;
 import dev.stagewrite.store.peer.Topology;
 import java.io.IOException;
@@ -32,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -60,7 +68,7 @@ class CompatibilityTest {
 
   @ParameterizedTest
   @MethodSource("listReleases")
-  void readsCommitsAndCleansTable(Path release) throws IOException {
+  void readsTagsAndCleansTable(Path release) throws IOException {
     InMemoryObjectStore store = new InMemoryObjectStore();
     for (Path file : extractArchive(release.resolve("table.zip"))) {
       store.putObject(
@@ -72,13 +80,16 @@ class CompatibilityTest {
     assertVersion(table, 2);
     assertThat(new JobInspector(table).summarizeJob("appended").version()).isEqualTo(2);
 
-    assertThat(new Committer(Job.load(table, "staged")).commitJob().version()).isEqualTo(3);
+    assertThatThrownBy(() -> new Committer(Job.load(table, "staged")).commitJob())
+        .hasMessageContaining("--restart");
+    new JobStateMachine(table, "staged").abortJob("its input is not in this archive");
+    new VersionManager(table).createTag("upgraded", null, false);
     assertThat(new VersionManager(table).expireVersions(Duration.ZERO, 1, false).retainedVersions())
         .as("version 1 has a tag")
-        .contains(1L, 3L);
+        .contains(1L, 2L);
     assertThat(new GarbageCollector(table).collectTable(false).deletedObjectCount()).isPositive();
     assertVersion(table, 1);
-    assertVersion(table, 3);
+    assertVersion(table, 2);
   }
 
   @ParameterizedTest
@@ -101,17 +112,28 @@ class CompatibilityTest {
       Environment environment = Environment.fromVariables(variables);
       Table table = Table.at(environment, INVOICES);
       assertVersion(table, 2);
-      finishJob(table, 1);
+      restartJob(table, "events", request -> request.withMode(WriteMode.APPEND));
       assertVersion(table, 3);
 
+      assertRerunMatches(table, 2);
+      if (!release.getFileName().toString().matches("0\\.[12]\\..*")) {
+        Job job =
+            Job.load(Table.at(environment, Location.of("warehouse", "imports")), "unfinished");
+        job.startAttempt(1).stageFragment();
+        assertThat(new Committer(job).commitJob().rowCount()).isEqualTo(100);
+      }
       if (!RELEASES_WITHOUT_GROUPED_JOBS.contains(release.getFileName().toString())) {
-        finishGroupedJob(environment, "key-ranges", 2000, 1);
-        finishGroupedJob(environment, "exchange-mapping", 7, 1);
-        finishGroupedJob(environment, "exchange-reducing", 7, 3);
+        finishGroupedJob(environment, "key-ranges", 2000);
+        finishGroupedJob(environment, "exchange-mapping", 7);
+        finishGroupedJob(environment, "exchange-reducing", 7);
       }
       if (!release.getFileName().toString().startsWith("0.1.")) {
         Location ranks = Location.of("warehouse", "ranks");
-        finishJob(Table.at(environment, ranks), 3);
+        restartJob(
+            Table.at(environment, ranks),
+            "scans",
+            request -> request.withAdaptive(true).withUpsertKeys(List.of("id")));
+        assertRerunMatches(Table.at(environment, ranks), 1);
         assertThat(
                 new TableQuery(environment)
                     .runQuery(
@@ -124,10 +146,9 @@ class CompatibilityTest {
     }
   }
 
-  private static void finishGroupedJob(
-      Environment environment, String tableName, long groupCount, int stagedCount) {
+  private static void finishGroupedJob(Environment environment, String tableName, long groupCount) {
     Location location = Location.of("warehouse", tableName);
-    finishJob(Table.at(environment, location), stagedCount);
+    restartJob(Table.at(environment, location), "scans", request -> request);
     assertThat(
             new TableQuery(environment)
                 .runQuery(
@@ -138,22 +159,39 @@ class CompatibilityTest {
         .containsExactly(Map.of("row_count", groupCount, "weight", 8000L * 7999 / 2));
   }
 
-  private static void finishJob(Table table, int stagedCount) {
+  private static void restartJob(
+      Table table, String inputName, UnaryOperator<QueryRequest> setOptions) {
+    Job earlierJob = Job.load(table, "unfinished");
+    assertThat(new JobInspector(table).summarizeJob("unfinished").missingBatches()).isNotEmpty();
+    QueryRequest request =
+        setOptions.apply(
+            QueryRequest.of(
+                    "unfinished",
+                    table.getLocation(),
+                    QueryPlan.of(earlierJob).sql().strip(),
+                    Map.of(inputName, List.of(Location.of("warehouse", inputName))))
+                .withBatchSizeBytes(0L));
+    QueryPlanner planner = new QueryPlanner(table.getEnvironment());
+    assertThatThrownBy(() -> planner.openJob(request)).hasMessageContaining("--restart");
+    assertThatThrownBy(() -> new BatchRunner(earlierJob, ScratchDirectory.getDefaultRoot()))
+        .hasMessageContaining("--restart");
+
+    new JobOpener(table)
+        .restartJob("unfinished", request.toOptions(), head -> planner.defineJob(request, head));
     Job job = Job.load(table, "unfinished");
     Committer committer = new Committer(job);
-    committer.recoverProgress();
-    assertThat(committer.getMissingIndexes().nextSetBit(0)).isEqualTo(stagedCount);
     try (BatchRunner runner = new BatchRunner(job, ScratchDirectory.getDefaultRoot())) {
       for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
         int firstIndex = job.getPlan().stages().get(stageIndex).firstBatchIndex();
-        IntStream.range(
-                Math.max(firstIndex, stagedCount),
-                firstIndex + new StageResolver(job).resolveStage(stageIndex))
+        IntStream.range(firstIndex, firstIndex + new StageResolver(job).resolveStage(stageIndex))
             .forEach(batchIndex -> runner.runBatch(batchIndex, () -> {}));
       }
     }
     CheckRunner.enableChecks(job, committer, new TableQuery(table.getEnvironment()), null);
-    long version = committer.commitJob().version();
+    assertRerunMatches(table, committer.commitJob().version());
+  }
+
+  private static void assertRerunMatches(Table table, long version) {
     assertThat(
             new TableVerifier(table.getEnvironment())
                 .verifyTable(table.getLocation(), version, true)
