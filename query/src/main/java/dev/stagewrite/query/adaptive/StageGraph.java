@@ -8,6 +8,7 @@ import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.ExchangeSource;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ReadMode;
+import dev.stagewrite.query.plan.StageChecker;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.TableSink;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
    */
   public static StageGraph of(
       QueryPlan plan, List<List<BatchDescription>> scanBatches, boolean isAdaptive) {
+    StageChecker.checkPlan(plan.stages());
     ExchangeSizer sizer = new ExchangeSizer(plan.sizing());
     List<StagePlan> stagePlans = new ArrayList<>();
     List<StageDefinition> definitions = new ArrayList<>();

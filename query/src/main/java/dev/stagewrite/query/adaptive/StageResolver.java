@@ -12,6 +12,7 @@ import dev.stagewrite.query.plan.ExchangeSink;
 import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.JoinFilter;
 import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.query.plan.StageChecker;
 import dev.stagewrite.query.plan.StageDecision;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.ArrayList;
@@ -140,6 +141,8 @@ public final class StageResolver {
                 stage, (ExchangeSink) plan.stages().get(nextJoin.buildStage()).sink());
       }
     }
+    // A stored record is final, so a defect must be found before it is written.
+    StageChecker.checkStage(stageIndex, stage, plan.stages()::get, batches);
     return new StageRecord(
         batchCount,
         Json.MAPPER.valueToTree(new StageDecision(stage, scanStage, batches, keyFilterStage)));

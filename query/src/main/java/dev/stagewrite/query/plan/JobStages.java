@@ -51,6 +51,8 @@ public final class JobStages {
                   record.producer(),
                   StageDecision.class,
                   job.getStageLayout(index).getStageRecord());
+          StageChecker.checkStage(
+              index, decision.plan(), plan.stages()::get, decision.exchangeBatches());
           // The batches of a correction that read files may share the partitions of their keys.
           if (decision.exchangeBatches().stream().allMatch(batch -> batch.splits().isEmpty())) {
             BatchTiling.checkStoredExchanges(decision.plan(), decision.exchangeBatches());
@@ -82,6 +84,7 @@ public final class JobStages {
                     }
                   }));
       BatchTiling.checkStoredExchanges(stage, exchangeBatches);
+      StageChecker.checkStage(index, stage, stages.plan.stages()::get, exchangeBatches);
     }
   }
 

@@ -64,6 +64,7 @@ final class GraphPlanner {
               : findOneBarrierPlan(relation);
       if (subplan.isPresent() || sumInputBytes() > settings.singleBatchLimitBytes()) {
         Subplan chosen = JoinClusterer.clusterJoins(subplan.orElse(preferred), relation, layout);
+        DistributionChecker.checkGraph(chosen);
         PlannedGraph graph =
             convertFailure(
                 () ->
