@@ -20,6 +20,8 @@ public enum ErrorCode {
   OUTCOME_UNKNOWN(5, true),
   /** Stored data differs from what was recorded. */
   VERIFICATION_MISMATCH(6, false),
+  /** A rerun gave other rows than the job, and the query allows several results. */
+  RESULT_NOT_DETERMINED(8, false),
   /** A batch read a value or a file that the query cannot process, as in a failed cast. */
   DATA_ERROR(7, false),
   /** A stored record or manifest is damaged, or contradicts another. */

@@ -25,7 +25,7 @@ public final class VerifyCommand implements Runnable {
   @Option(
       names = "--rerun",
       description =
-          "Also run the job's query on this machine, unsplit, over its pinned inputs, and compare the rows.")
+          "Also run the job's query on this machine, unsplit, over its pinned inputs, and compare the rows. Exits with 8 if they differ and the query does not determine them.")
   private boolean shouldRerun;
 
   @Override

@@ -324,8 +324,8 @@ public final class CorrectionPlanner {
     plans.replaceAll(
         stage ->
             stage.sink() instanceof TableSink
-                ? stage.withSql(
-                    condition.formatCheckedQuery(stage.sql(), resultColumns, tableColumns))
+                ? stage.mapSql(
+                    sql -> condition.formatCheckedQuery(sql, resultColumns, tableColumns))
                 : stage);
   }
 

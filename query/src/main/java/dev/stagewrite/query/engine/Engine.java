@@ -101,6 +101,7 @@ public final class Engine implements AutoCloseable {
               + Sql.quoteList(allowedDirectories)
               + "; SET allowed_configs = ['disabled_optimizers', 'nested_loop_join_threshold']; SET enable_external_access = false; SET lock_configuration = true");
       enableOnlyOptimizers(Optimizers.ALLOWED);
+      execute(RowOrdinals.CREATE_SEQUENCE_SQL);
     } catch (SQLException e) {
       close();
       throw toException(e);

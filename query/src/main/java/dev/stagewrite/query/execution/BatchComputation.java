@@ -3,10 +3,10 @@ package dev.stagewrite.query.execution;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.MemoryPool;
+import dev.stagewrite.query.engine.RowOrdinals;
 import dev.stagewrite.query.exchange.block.KeyFilter;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
-import dev.stagewrite.query.plan.RowOrdinals;
 import dev.stagewrite.query.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -173,7 +173,7 @@ final class BatchComputation implements AutoCloseable {
       if (!stage.kind().mayNameUnreadColumns()) {
         query.omitUnreadColumns();
       }
-      RowOrdinals.findSetupStatement(stage, task.batchIndex(), pass)
+      RowOrdinals.findSetupStatement(stage.sql(), task.batchIndex(), pass)
           .ifPresent(
               statement -> {
                 engine.getEngine().execute(statement);

@@ -8,7 +8,6 @@ import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.exchange.block.BlockScanFunction;
 import dev.stagewrite.query.exchange.block.RowType;
-import dev.stagewrite.query.guard.AggregateOrderGuard;
 import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.plan.ExchangeColumn;
 import dev.stagewrite.query.plan.ExchangeSink;
@@ -37,7 +36,7 @@ final class BatchEngine implements AutoCloseable {
   private final Map<List<ExchangeColumn>, RowType> rowTypes = new HashMap<>();
   private final Set<String> viewNames = new HashSet<>();
   private final Map<String, PhysicalSettings> settingsBySql = new HashMap<>();
-  private final Map<String, String> guardedSqlBySql = new HashMap<>();
+
   private Set<String> optimizers = Optimizers.ALLOWED;
   private @Nullable ScanFunction scanFunction;
   private boolean hasBucketFunctions;
@@ -125,14 +124,12 @@ final class BatchEngine implements AutoCloseable {
     if (query == null || !next.equals(preparation)) {
       closeQuery();
       createViews(next);
-      String guardedSql =
-          guardedSqlBySql.computeIfAbsent(
-              next.sql(), sql -> AggregateOrderGuard.rewriteSql(engine, sql));
+
       settingsBySql
           .computeIfAbsent(
-              guardedSql, sql -> PhysicalSettings.chooseSettings(engine, sql, optimizers))
+              next.sql(), sql -> PhysicalSettings.chooseSettings(engine, sql, optimizers))
           .applySettings(engine);
-      query = new ResultStream(engine, guardedSql);
+      query = new ResultStream(engine, next.sql());
       preparation = next;
     }
     return query;
@@ -143,7 +140,7 @@ final class BatchEngine implements AutoCloseable {
     closeQuery();
     viewNames.forEach(name -> engine.execute("DROP VIEW IF EXISTS " + Sql.quoteIdentifier(name)));
     viewNames.clear();
-    guardedSqlBySql.clear();
+
     settingsBySql.clear();
     describedPreparation = null;
     rowTypes.values().forEach(RowType::close);

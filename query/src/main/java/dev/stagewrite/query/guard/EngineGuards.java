@@ -48,12 +48,7 @@ public final class EngineGuards {
     if (ChainedCalls.rewriteQuery(trees, query)) {
       return rewriteSql(engine, trees.formatQuery(query) + "\n", inputs);
     }
-    String orderedSql = CorrelatedOrderGuard.rewriteSql(engine, sql, inputs);
-    if (!orderedSql.equals(sql)) {
-      sql = orderedSql;
-      query = trees.parseQuery(sql);
-      plan = new BoundPlan(engine, sql, inputs);
-    }
+
     PlanRefusals.checkPlan(plan, query);
     RareTypeRefusals.checkPlan(engine, plan, query);
     StructUnnestRefusals.checkPlan(plan, query);

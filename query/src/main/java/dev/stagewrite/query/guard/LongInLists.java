@@ -29,21 +29,17 @@ public final class LongInLists {
     }
     TreeEditor trees = new TreeEditor(engine);
     ObjectNode query = trees.parseQuery(sql);
-    boolean mustKeepOrder = InputOrderGuard.mayReadOrder(query);
+
     boolean isChanged = false;
     for (JsonNode filter : query.findValues("where_clause")) {
       for (ObjectNode node : TreeEditor.listNodes(filter)) {
-        isChanged |= rewriteList(trees, node, mustKeepOrder);
+        isChanged |= rewriteList(trees, node);
       }
     }
     return isChanged ? trees.formatQuery(query) + "\n" : sql;
   }
 
-  /**
-   * DuckDB may exchange the sides of a semi-join. With {@code mustKeepOrder}, a comparison of the
-   * result keeps it a MARK join, whose rows stay in order.
-   */
-  private static boolean rewriteList(TreeEditor trees, ObjectNode node, boolean mustKeepOrder) {
+  private static boolean rewriteList(TreeEditor trees, ObjectNode node) {
     boolean isNegated = TreeEditor.hasType(node, "COMPARE_NOT_IN");
     JsonNode operands = node.path("children");
     if (!(isNegated || TreeEditor.hasType(node, "COMPARE_IN"))
@@ -64,12 +60,11 @@ public final class LongInLists {
     TreeEditor.replaceNode(
         node,
         trees.createExpression(
-            "($1 %s IN (SELECT CAST(value ->> '$' AS %s) FROM json_each(%s))) %s"
+            "($1 %s IN (SELECT CAST(value ->> '$' AS %s) FROM json_each(%s)))"
                 .formatted(
                     isNegated ? "NOT" : "",
                     hasIntegers ? "BIGINT" : "VARCHAR",
-                    Sql.quoteLiteral(Json.MAPPER.valueToTree(texts)),
-                    mustKeepOrder ? "<> false" : ""),
+                    Sql.quoteLiteral(Json.MAPPER.valueToTree(texts))),
             operands.get(0)));
     return true;
   }

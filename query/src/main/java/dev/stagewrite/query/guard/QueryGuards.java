@@ -55,7 +55,7 @@ final class QueryGuards {
     isChanged |= rewritePositionalKeys(node);
     isChanged |= rewriteArrayOrder(node);
     isChanged |= asofGuard.rewriteJoins(node, node.path("from_table"));
-    isChanged |= !node.equals(root) && AggregateOrderGuard.blockFilterPushdown(trees, node);
+
     return rewriteDistinctUnnest(node) || isChanged;
   }
 

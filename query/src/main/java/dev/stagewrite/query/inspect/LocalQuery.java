@@ -11,9 +11,9 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
-import dev.stagewrite.query.guard.InputOrderGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.order.UndividedQueries;
 import dev.stagewrite.query.pipeline.RewritePipeline;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ScanSource;
@@ -57,11 +57,8 @@ final class LocalQuery {
     Map<String, List<Column>> schemas = new HashMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     this.sql =
-        InputOrderGuard.rewriteSql(
-            engine,
-            RewritePipeline.rewriteSql(engine, sql, schemas),
-            schemas,
-            /* inlinesCtes= */ true);
+        UndividedQueries.restoreOrder(
+            engine, RewritePipeline.rewriteSql(engine, sql, schemas), schemas);
     this.sources = sources;
   }
 

@@ -3,6 +3,7 @@ package dev.stagewrite.query.inspect;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.query.analysis.AnalysisContext;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.DeepQueries;
@@ -11,15 +12,15 @@ import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
-import dev.stagewrite.query.guard.AggregateOrderGuard;
-import dev.stagewrite.query.guard.EngineGuards;
-import dev.stagewrite.query.guard.InputOrderGuard;
 import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.guard.RangeJoinGuard;
-import dev.stagewrite.query.guard.SubqueryCastGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.order.AggregateOrderGuard;
+import dev.stagewrite.query.order.UndeterminedOperators;
+import dev.stagewrite.query.order.UndividedQueries;
 import dev.stagewrite.query.parquet.ParquetFooter;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.UnprunedInputs;
@@ -43,7 +44,24 @@ final class QueryRerun {
 
   private QueryRerun() {}
 
-  static RowChecksum computeChecksum(Job job, List<Column> columns) {
+  /** The rows of the rerun, and the operators by which a correct job can have other rows. */
+  record Result(RowChecksum rows, List<String> undeterminedOperators) {
+    /** Compares these rows with the {@code publishedRows} of the job {@code jobId}. */
+    VerificationReport.Rerun compareRows(
+        String jobId, RowChecksum publishedRows, boolean areFilesIntact) {
+      VerificationReport.RerunOutcome outcome = VerificationReport.RerunOutcome.EQUAL;
+      if (!rows.equals(publishedRows)) {
+        outcome =
+            areFilesIntact && !undeterminedOperators.isEmpty()
+                ? VerificationReport.RerunOutcome.NOT_DETERMINED
+                : VerificationReport.RerunOutcome.MISMATCH;
+      }
+      return new VerificationReport.Rerun(
+          jobId, rows.rowCount(), rows.formatHashSum(), outcome, undeterminedOperators);
+    }
+  }
+
+  static Result rerunQuery(Job job, List<Column> columns) {
     WriteMode mode = job.getPlan().mode();
     if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
       throw StagewriteException.ofInvalidInput(
@@ -53,7 +71,7 @@ final class QueryRerun {
     return DeepQueries.runTask(plan.sql(), () -> runQuery(job, plan, columns));
   }
 
-  private static RowChecksum runQuery(Job job, QueryPlan plan, List<Column> columns) {
+  private static Result runQuery(Job job, QueryPlan plan, List<Column> columns) {
     UnprunedInputs unprunedInputs = new UnprunedInputs(job);
     InputFetcher fetcher =
         new InputFetcher(job.getTable().getEnvironment(), ScratchDirectory.getDefaultRoot());
@@ -63,6 +81,16 @@ final class QueryRerun {
             .openEngine(
                 AggregateOrderGuard.limitThreads(
                     EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()), plan.sql()))) {
+      Map<String, List<Column>> schemas =
+          plan.inputs().stream().collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns));
+      String sql = RewritePipeline.rewriteSql(engine, plan.sql(), schemas);
+      List<String> undeterminedOperators =
+          AnalysisContext.useEmptyTables(
+              engine,
+              sql,
+              schemas,
+              context -> UndeterminedOperators.listOperators(context.getPlan()));
+      sql = UndividedQueries.restoreOrder(engine, sql, schemas);
       for (PinnedInput plannedInput : plan.readInputs(job)) {
         Optional<InputSource> source = unprunedInputs.openInput(plannedInput.name());
         PinnedInput input =
@@ -82,12 +110,7 @@ final class QueryRerun {
                 file -> Optional.of(readFooter(job, file))));
         inputs.get(inputs.size() - 1).attachView(engine);
       }
-      Map<String, List<Column>> schemas =
-          plan.inputs().stream().collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns));
-      String sql =
-          EngineGuards.rewriteSql(
-              engine, SubqueryCastGuard.rewriteSql(engine, plan.sql(), schemas), schemas);
-      sql = InputOrderGuard.rewriteSql(engine, sql, schemas, /* inlinesCtes= */ false);
+
       Set<String> optimizers = new HashSet<>(REQUIRED_OPTIMIZERS);
       engine.enableOnlyOptimizers(optimizers);
       if (PlanJson.explainSql(engine, sql).findValuesAsText("name").contains("BLOCKWISE_NL_JOIN")) {
@@ -97,7 +120,7 @@ final class QueryRerun {
       engine.enableOnlyOptimizers(optimizers);
       sql = RangeJoinGuard.rewriteSql(engine, AggregateOrderGuard.rewriteSql(engine, sql));
       PhysicalSettings.chooseSettings(engine, sql, optimizers).applySettings(engine);
-      return RowChecksum.compute(engine, sql, columns);
+      return new Result(RowChecksum.compute(engine, sql, columns), undeterminedOperators);
     } finally {
       inputs.forEach(FetchedInput::close);
     }

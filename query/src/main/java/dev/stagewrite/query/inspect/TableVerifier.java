@@ -78,9 +78,9 @@ public final class TableVerifier {
     }
     Schema schema = IcebergSource.getSchema(head.metadata(), snapshot);
     // First, so that a job without a query or with changed inputs fails before the table is read.
-    RowChecksum expectedRows =
+    QueryRerun.Result rerunResult =
         shouldRerun
-            ? QueryRerun.computeChecksum(
+            ? QueryRerun.rerunQuery(
                 Job.load(table, jobId),
                 PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()).columns())
             : null;
@@ -125,7 +125,11 @@ public final class TableVerifier {
               + "; the snapshot states "
               + recordedRowCount);
     }
-    if (areFilesIntact && expectedRows != null && !expectedRows.equals(jobRows)) {
+    VerificationReport.Rerun rerun =
+        rerunResult == null ? null : rerunResult.compareRows(jobId, jobRows, areFilesIntact);
+    if (areFilesIntact
+        && rerun != null
+        && rerun.outcome() == VerificationReport.RerunOutcome.MISMATCH) {
       problems.add(
           String.format(
               Locale.ROOT,
@@ -133,8 +137,8 @@ public final class TableVerifier {
               jobId,
               jobRows.rowCount(),
               jobRows.formatHashSum(),
-              expectedRows.rowCount(),
-              expectedRows.formatHashSum()));
+              rerun.rowCount(),
+              rerun.rowChecksum()));
     }
     RowChecksum liveRows =
         areFilesIntact
@@ -152,10 +156,7 @@ public final class TableVerifier {
         sizeBytes,
         liveRows.rowCount(),
         liveRows.formatHashSum(),
-        expectedRows == null
-            ? null
-            : new VerificationReport.Rerun(
-                jobId, expectedRows.rowCount(), expectedRows.formatHashSum()),
+        rerun,
         summary.problemCount(),
         summary.problems());
   }

@@ -25,20 +25,39 @@ public record VerificationReport(
     @Nullable Rerun rerun,
     int problemCount,
     List<String> problems) {
-  /** The result of the unsplit query of the job that published the version. */
-  public record Rerun(String jobId, long rowCount, String rowChecksum) {}
+  /**
+   * The result of the unsplit query of the job that published the version.
+   *
+   * @param undeterminedOperators the operators that can give two correct runs different rows
+   */
+  public record Rerun(
+      String jobId,
+      long rowCount,
+      String rowChecksum,
+      RerunOutcome outcome,
+      List<String> undeterminedOperators) {}
+
+  /** How the rows of a rerun compare with the published rows. */
+  public enum RerunOutcome {
+    EQUAL,
+    /** They differ although the query determines them, or a file is damaged. */
+    MISMATCH,
+    /** They differ, and the query has an operator with several correct results. */
+    NOT_DETERMINED
+  }
 
   /** Returns whether nothing differs. */
   @JsonProperty("isValid")
   public boolean isValid() {
-    return problemCount == 0;
+    return problemCount == 0 && (rerun == null || rerun.outcome() == RerunOutcome.EQUAL);
   }
 
   /**
-   * Returns this report, or throws {@link ErrorCode#VERIFICATION_MISMATCH} if something differs.
+   * Returns this report, or throws {@link ErrorCode#VERIFICATION_MISMATCH} or {@link
+   * ErrorCode#RESULT_NOT_DETERMINED} if something differs.
    */
   public VerificationReport requireValid() {
-    if (!isValid()) {
+    if (problemCount > 0) {
       throw StagewriteException.of(
           ErrorCode.VERIFICATION_MISMATCH,
           "Version %d of %s failed verification with problemCount=%d. The first: %s",
@@ -46,6 +65,15 @@ public record VerificationReport(
           table,
           problemCount,
           problems.get(0));
+    }
+    if (rerun != null && !isValid()) {
+      throw StagewriteException.of(
+          ErrorCode.RESULT_NOT_DETERMINED,
+          "The files of version %d of %s are intact, but a rerun gives other rows (rowCount=%d), and the query does not determine the result of: %s",
+          version,
+          table,
+          rerun.rowCount(),
+          String.join("; ", rerun.undeterminedOperators()));
     }
     return this;
   }

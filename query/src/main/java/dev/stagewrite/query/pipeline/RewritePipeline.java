@@ -12,6 +12,8 @@ import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.guard.LongInLists;
 import dev.stagewrite.query.guard.SubqueryCastGuard;
+import dev.stagewrite.query.order.DistinctOnFilters;
+import dev.stagewrite.query.order.OrderRefusals;
 import dev.stagewrite.query.rewrite.RewriteRule;
 import dev.stagewrite.query.syntax.QueryBody.Select;
 import java.util.List;
@@ -39,7 +41,10 @@ public final class RewritePipeline {
               context ->
                   context.withSql(
                       EngineGuards.rewriteSql(
-                          context.getEngine(), context.getSql(), context.getInputs()))));
+                          context.getEngine(), context.getSql(), context.getInputs()))),
+          DistinctOnFilters.RULE,
+          OrderRefusals.CORRELATED_ORDER,
+          OrderRefusals.SIGNED_ZEROS);
 
   private RewritePipeline() {}
 

@@ -7,12 +7,10 @@ public final class PlanDefects {
   private PlanDefects() {}
 
   /** Throws unless {@code isValid}. The message has {@code checkName} and {@code reason}. */
-  public static void requireValid(
-      boolean isValid, String checkName, String reason) {
+  public static void requireValid(boolean isValid, String checkName, String reason) {
     if (!isValid) {
       throw StagewriteException.ofInvalidInput(
-          "The query's plan fails the %s check, so it does not run: %s",
-          checkName, reason);
+          "The query's plan fails the %s check, so it does not run: %s", checkName, reason);
     }
   }
 }

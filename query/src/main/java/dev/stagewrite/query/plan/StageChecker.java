@@ -97,7 +97,8 @@ public final class StageChecker {
   private void checkOrdering(List<BatchDescription> batches) {
     for (ExchangeSource source : stage.listExchanges()) {
       requireValid(
-          stage.reproducibility() != Reproducibility.SAME_ORDER
+          stage.kind() == StageKind.CUSTOM
+              || stage.reproducibility() != Reproducibility.SAME_ORDER
               || getProducer.apply(source.producerStage()).reproducibility()
                   != Reproducibility.SAME_ROWS,
           "ordering",

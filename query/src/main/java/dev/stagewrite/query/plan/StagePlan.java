@@ -3,6 +3,7 @@ package dev.stagewrite.query.plan;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /**
  * One query stage. Each of its batches runs {@code sql} over its share of the sources, and the
@@ -116,11 +117,12 @@ public record StagePlan(
         hints);
   }
 
-  /** Returns the same stage with other SQL. */
-  public StagePlan withSql(String otherSql) {
+  /** Returns the same stage with {@code mapper} applied to its SQL and to its unreduced SQL. */
+  public StagePlan mapSql(UnaryOperator<String> mapper) {
+    String unreducedSql = hints.unreducedSql();
     return new StagePlan(
         kind,
-        otherSql,
+        mapper.apply(sql),
         description,
         sources,
         sink,
@@ -128,6 +130,9 @@ public record StagePlan(
         estimatedOutputBytes,
         reproducibility,
         isOrderSensitive,
-        hints);
+        StageHints.of(
+            hints.disabledOptimizers(),
+            hints.joinOptions(),
+            unreducedSql == null ? null : mapper.apply(unreducedSql)));
   }
 }

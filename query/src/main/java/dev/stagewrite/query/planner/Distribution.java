@@ -1,5 +1,6 @@
 package dev.stagewrite.query.planner;
 
+import dev.stagewrite.query.analysis.Expressions;
 import dev.stagewrite.query.relation.Operator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import dev.stagewrite.query.analysis.Expressions;
 
 /**
  * What {@link DistributionChecker} has proved about the rows of an operator.
@@ -56,6 +56,10 @@ record Distribution(
   /** Returns a new set of the keys that {@code column} equals. */
   Set<KeyPosition> copyPositions(String column) {
     return new HashSet<>(keyPositions.getOrDefault(column, Set.of()));
+  }
+
+  Distribution withConstants(Set<String> newConstants) {
+    return new Distribution(isDivided, keyPositions, newConstants, partials);
   }
 
   Distribution withPartials(List<Operator> newPartials) {

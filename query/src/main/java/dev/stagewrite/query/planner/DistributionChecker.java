@@ -189,7 +189,7 @@ final class DistributionChecker {
                       && condition.getSql().equals(column + " = 0"))
           .forEach(constants::add);
     }
-    return new Distribution(input.isDivided(), input.keyPositions(), constants, input.partials());
+    return input.withConstants(constants);
   }
 
   /** Returns the keys whose rows {@code operator} must see together, if it combines rows. */
@@ -284,7 +284,8 @@ final class DistributionChecker {
           join,
           "has sides that are not partitioned by its keys");
     }
-    return Distribution.combineInputs(List.of(left, right), positions);
+    Distribution result = Distribution.combineInputs(List.of(left, right), positions);
+    return join.type() == JoinType.SEMI ? result.withConstants(left.constants()) : result;
   }
 
   private Distribution deriveSetOperation(SetOperation operation, List<Distribution> branches) {
@@ -330,6 +331,7 @@ final class DistributionChecker {
     PlanDefects.requireValid(
         isValid,
         "distribution",
-        "%s with keys=%s %s".formatted(operator.getClass().getSimpleName(), operator.listKeyColumns(), reason));
+        "%s with keys=%s %s"
+            .formatted(operator.getClass().getSimpleName(), operator.listKeyColumns(), reason));
   }
 }

@@ -7,9 +7,12 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.BoundQuery;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.guard.InputOrderGuard;
 import dev.stagewrite.query.guard.LateralValues;
 import dev.stagewrite.query.input.PinnedInput;
+import dev.stagewrite.query.order.AggregateOrderGuard;
+import dev.stagewrite.query.order.RowOrderAnalysis;
+import dev.stagewrite.query.order.RowOrderRestorer;
+import dev.stagewrite.query.order.UndividedQueries;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.Reproducibility;
 import dev.stagewrite.query.plan.ScanSource;
@@ -18,14 +21,18 @@ import dev.stagewrite.query.plan.StageKind;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.plan.StageSource;
 import dev.stagewrite.query.plan.TableSink;
+import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.Relation;
+import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.UnsupportedPlanException;
+import dev.stagewrite.query.relation.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +53,17 @@ final class GraphPlanner {
    * Returns the graph. Unless the job is adaptive, it has at most one barrier where that is
    * possible.
    */
-  PlannedGraph planGraph(FileLayout tableLayout) {
+  PlannedGraph planGraph(FileLayout layout) {
+    PlannedGraph graph = chooseGraph(layout);
+    return new PlannedGraph(
+        graph.stages().stream()
+            .map(
+                stage -> stage.mapSql(sql -> AggregateOrderGuard.rewriteSql(context.engine(), sql)))
+            .toList(),
+        graph.batches());
+  }
+
+  private PlannedGraph chooseGraph(FileLayout tableLayout) {
     boolean isAdaptive = settings.isAdaptive();
     String sql = context.statement().sql();
 
@@ -56,7 +73,13 @@ final class GraphPlanner {
     try (QueryNormalizer normalizer =
         new QueryNormalizer(context.engine(), context.inputs().values(), sql)) {
 
-      Relation relation = normalizeQuery(normalizer, sql);
+      Predicate<Window> isRowId = window -> StageDistributor.isRowId(context.statement(), window);
+      Relation relation =
+          RowOrderRestorer.restoreForStages(
+              context.factory(),
+              normalizeQuery(normalizer, sql),
+              new RowOrderAnalysis(query.getContext().getPlan()),
+              isRowId);
       Subplan preferred = distribute(relation, settings);
       Optional<Subplan> subplan =
           isAdaptive || countBarriers(preferred) <= 1
@@ -65,6 +88,7 @@ final class GraphPlanner {
       if (subplan.isPresent() || sumInputBytes() > settings.singleBatchLimitBytes()) {
         Subplan chosen = JoinClusterer.clusterJoins(subplan.orElse(preferred), relation, layout);
         DistributionChecker.checkGraph(chosen);
+        OrderingChecker.checkGraph(chosen, isRowId);
         PlannedGraph graph =
             convertFailure(
                 () ->
@@ -153,7 +177,11 @@ final class GraphPlanner {
     }
     List<@Nullable String> keys = new ArrayList<>();
     keys.add(null);
-    splitInput.columns().forEach(column -> keys.add(column.name()));
+    // Hashing a scan would change the order in which its rows get their ordinals.
+    if (SharedReference.listAllOperators(relation.operator()).stream()
+        .noneMatch(operator -> operator instanceof Project && operator.isOrderSensitive())) {
+      splitInput.columns().forEach(column -> keys.add(column.name()));
+    }
     return keys.stream()
         .map(
             key ->
@@ -234,8 +262,8 @@ final class GraphPlanner {
     StagePlan stage =
         new StagePlan(
             StageKind.UNDIVIDED,
-            InputOrderGuard.rewriteSql(
-                context.engine(), context.statement().sql(), Map.of(), /* inlinesCtes= */ true),
+            UndividedQueries.restoreOrder(
+                context.engine(), context.statement().sql(), query.getContext().getInputs()),
             "the whole query, which cannot be divided: " + reason,
             sources,
             new TableSink(),

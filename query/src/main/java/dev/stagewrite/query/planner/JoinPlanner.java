@@ -98,7 +98,7 @@ final class JoinPlanner {
                 && written.probe().estimateHashTableBytes()
                     < written.build().estimateHashTableBytes());
     Sides sides = isLeftSmaller ? written.swapRoles() : written;
-    // A long IN list has this form, and hashing would lose the order of the rows that it filters.
+    // A long IN list has this form, and every batch has its text anyway.
     boolean isValueList = join.type() == JoinType.MARK && sides.build().sources().isEmpty();
     if (sides.canBroadcast()
         && (sides.keys().isEmpty()

@@ -1,9 +1,7 @@
 package dev.stagewrite.query.planner;
 
-import dev.stagewrite.query.relation.Aggregate;
+import dev.stagewrite.query.order.OrderSources;
 import dev.stagewrite.query.relation.Filter;
-import dev.stagewrite.query.relation.Join;
-import dev.stagewrite.query.relation.JoinType;
 import dev.stagewrite.query.relation.OpaqueQuery;
 import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Project;
@@ -11,7 +9,6 @@ import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
-import dev.stagewrite.query.relation.Window;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +22,7 @@ final class OrderedUnions {
 
   OrderedUnions(List<Operator> allOperators) {
     allOperators.stream()
-        .filter(OrderedUnions::readsInputOrder)
+        .filter(OrderSources::readsImplicitOrder)
         .forEach(operator -> operator.listInputs().forEach(this::addUnions));
   }
 
@@ -48,12 +45,6 @@ final class OrderedUnions {
         union.columns());
   }
 
-  private static boolean readsInputOrder(Operator operator) {
-    return operator.isOrderSensitive()
-        && !(operator instanceof Aggregate aggregate && !aggregate.inputOrder().isEmpty())
-        && !(operator instanceof Window window && !window.listKeyColumns().isEmpty());
-  }
-
   private void addUnions(Operator operator) {
     if (operator instanceof SetOperation union && union.isConcatenation()) {
       columns.addAll(union.columns());
@@ -66,7 +57,6 @@ final class OrderedUnions {
       }
     } else if (operator instanceof Filter
         || operator instanceof Project
-        || (operator instanceof Join join && join.type() == JoinType.MARK)
         || (operator instanceof OpaqueQuery opaque && opaque.isRowLocal())) {
       addUnions(operator.listInputs().get(0));
     }

@@ -13,6 +13,7 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
 import dev.stagewrite.query.relation.ExpressionFactory;
+import dev.stagewrite.query.relation.PlanExporter;
 import dev.stagewrite.query.relation.QueryTranslator;
 import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.Scan;
@@ -25,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Lets DuckDB bind a query, decorrelate it and order its joins, over stubs of the inputs. While it
@@ -58,9 +58,6 @@ final class QueryNormalizer implements AutoCloseable {
           "top_n",
           "redundant_order_keys");
 
-  /** The results of catalog queries, which are the same in every engine. */
-  private static final Map<String, Set<String>> CATALOG_NAMES = new ConcurrentHashMap<>();
-
   private final Engine engine;
   private final Map<String, PlanningInput> inputsByStub = new HashMap<>();
   private final Set<String> optimizers = new HashSet<>(PLANNING_OPTIMIZERS);
@@ -86,16 +83,14 @@ final class QueryNormalizer implements AutoCloseable {
   /** Returns the operators of {@code sql}. */
   Relation normalizeQuery(String sql, ExpressionFactory factory) {
     CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers);
-    JsonNode tree = factory.parseQuery(exportPlan(engine, sql));
+    JsonNode tree = factory.parseQuery(PlanExporter.exportPlan(engine, sql));
     // DuckDB derives grouping sets from the states of finer groups, which it merges in any order.
     if (PlanJson.listObjects(tree).stream().anyMatch(QueryNormalizer::exportsOrderedState)) {
       CteInliningGuard.enableSafeOptimizers(
           engine, sql, Optimizers.excludeNames(optimizers, Set.of("grouping_sets")));
-      tree = factory.parseQuery(exportPlan(engine, sql));
+      tree = factory.parseQuery(PlanExporter.exportPlan(engine, sql));
     }
-    Set<String> aggregateNames =
-        listCatalogNames(
-            "SELECT function_name FROM duckdb_functions() WHERE function_type = 'aggregate'");
+    Set<String> aggregateNames = PlanExporter.listAggregateNames(engine);
     return ColumnPruner.pruneRelation(
         new QueryTranslator(factory, aggregateNames, call -> findScan(call, factory))
             .translateQuery(tree));
@@ -105,15 +100,6 @@ final class QueryNormalizer implements AutoCloseable {
     String name = SyntaxTrees.getFunctionName(call);
     return call.path("export_state").asBoolean()
         && AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(name);
-  }
-
-  /** Returns the SQL of the optimized plan of {@code sql}. */
-  static String exportPlan(Engine engine, String sql) {
-    // DuckDB prints a NUL character in a literal as it is, but cannot parse it.
-    return engine
-        .query("EXPLAIN (SQL) " + sql, row -> row.getString(2))
-        .get(0)
-        .replace("\0", "' || chr(0) || '");
   }
 
   private Optional<Scan> findScan(JsonNode call, ExpressionFactory factory) {
@@ -126,11 +112,6 @@ final class QueryNormalizer implements AutoCloseable {
     Map<String, String> sourceColumns = new LinkedHashMap<>();
     input.columns().forEach(column -> sourceColumns.put(factory.createColumn(), column.name()));
     return Optional.of(new Scan(input.name(), sourceColumns));
-  }
-
-  private Set<String> listCatalogNames(String sql) {
-    return CATALOG_NAMES.computeIfAbsent(
-        sql, unused -> Set.copyOf(engine.query(sql, row -> row.getString(1))));
   }
 
   @Override

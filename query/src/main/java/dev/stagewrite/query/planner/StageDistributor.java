@@ -69,7 +69,6 @@ final class StageDistributor {
     this.windows =
         new WindowPlanner(
             factory,
-            statement,
             exchanges,
             new DeduplicationPlanner(context, exchanges, settings),
             this::planOperator);
@@ -295,6 +294,10 @@ final class StageDistributor {
    * Returns whether DuckDB added {@code window} only to tell the outer rows of a subquery apart.
    */
   boolean isRowId(Window window) {
+    return isRowId(statement, window);
+  }
+
+  static boolean isRowId(SelectStatement statement, Window window) {
     return !statement.hasFramedRowNumber()
         && window.keys().isEmpty()
         && window.calls().values().stream()

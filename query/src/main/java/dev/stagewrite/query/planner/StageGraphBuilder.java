@@ -25,6 +25,7 @@ import dev.stagewrite.query.plan.TableSink;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.Expression;
 import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.PlanExporter;
 import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SqlPrinter;
@@ -203,7 +204,7 @@ final class StageGraphBuilder {
     JsonNode items =
         context
             .factory()
-            .parseQuery(QueryNormalizer.exportPlan(context.engine(), sql + " LIMIT 0"))
+            .parseQuery(PlanExporter.exportPlan(context.engine(), sql + " LIMIT 0"))
             .path("select_list");
     List<Expression> typedNulls =
         items.valueStream().map(context.factory()::createExpression).toList();

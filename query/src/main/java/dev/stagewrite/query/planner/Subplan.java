@@ -62,6 +62,10 @@ record Subplan(
           .listCopiedColumns()
           .forEach((name, oldName) -> newOrigins.put(name, getOrigin(oldName)));
     }
+    // Ordinals follow the batch index, so no later operator may divide the scans by a key.
+    if (operator instanceof Project && operator.isOrderSensitive()) {
+      newOrigins.clear();
+    }
     Operator newRoot = operator.mapInputs(input -> root);
     newOrigins.keySet().retainAll(Set.copyOf(newRoot.listColumns()));
     return combineInputs(newRoot, List.of(this), newOrigins);

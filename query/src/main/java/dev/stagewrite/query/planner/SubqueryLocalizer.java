@@ -2,6 +2,7 @@ package dev.stagewrite.query.planner;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.order.OrderSources;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.Distinct;
@@ -35,7 +36,6 @@ final class SubqueryLocalizer {
   private final StageDistributor distributor;
   private final ExpressionFactory factory;
   private final SharedQuery outerQuery;
-  private final SubqueryInputOrders inputOrders;
 
   /** The shared queries that depend on the outer rows, by name, in order of their dependencies. */
   private final Map<String, Operator> definitions = new LinkedHashMap<>();
@@ -48,7 +48,6 @@ final class SubqueryLocalizer {
     this.distributor = distributor;
     this.factory = factory;
     this.outerQuery = outerQuery;
-    this.inputOrders = new SubqueryInputOrders(factory, this::readsOuterRows);
   }
 
   /** Returns the subplan of {@code join}, if it is such a join and its other inputs are small. */
@@ -86,7 +85,12 @@ final class SubqueryLocalizer {
         ((Scan) outer.streamOperators().findFirst().orElseThrow()).sourceColumns();
     Subplan renamed = outerRows.addOperator(Project.renameColumns(outerRows.root(), outerColumns));
     return Optional.of(
-        Subplan.combineInputs(new With(definitions, body), inputs, renamed.origins())
+        Subplan.combineInputs(
+                new With(definitions, body),
+                inputs,
+                outer.streamOperators().anyMatch(Operator::isOrderSensitive)
+                    ? Map.of()
+                    : renamed.origins())
             .withEstimate(renamed.estimate()));
   }
 
@@ -120,9 +124,7 @@ final class SubqueryLocalizer {
     if (!isLocal) {
       return operator;
     }
-    if (inputOrders.isAddedWindow(operator)) {
-      return operator.mapInputs(input -> localizeOperator(input, join));
-    }
+
     if (!readsOuterRows(operator)) {
       Optional<Subplan> broadcast = distributor.findBroadcast(operator, inputs.get(0));
       broadcast.ifPresentOrElse(inputs::add, () -> isLocal = false);
@@ -136,14 +138,13 @@ final class SubqueryLocalizer {
       }
       return replaceReference(reference);
     }
-    return breakTies(inputOrders.addInputOrder(operator))
-        .mapInputs(input -> localizeOperator(input, join));
+    return breakTies(operator).mapInputs(input -> localizeOperator(input, join));
   }
 
   /** Makes an operator choose among equal rows by their values, and so alike in every batch. */
   private Operator breakTies(Operator operator) {
     isLocal &=
-        !operator.isVolatile()
+        (!operator.isVolatile() || OrderSources.hasOuterRowElements(operator))
             && !(operator instanceof OpaqueQuery)
             && !(operator instanceof Sort)
             && !(operator instanceof Join join && join.isAsOf());
@@ -153,7 +154,8 @@ final class SubqueryLocalizer {
           distinct.keys(),
           SortKey.appendColumns(distinct.order(), distinct.listColumns()));
     }
-    if (operator instanceof Aggregate aggregate) {
+    if (operator instanceof Aggregate aggregate
+        && !OrderSources.hasOuterRowElements(aggregate.input())) {
       return orderAggregate(aggregate);
     }
     if (operator instanceof Window window && !distributor.isRowId(window)) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.PlanJson;
-import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
@@ -18,7 +17,6 @@ import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.SharedQuery;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
-import dev.stagewrite.query.relation.SortKey;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
 import java.util.HashMap;
@@ -40,19 +38,18 @@ final class WindowPlanner {
   private static final double LARGE_PARTITION_ROW_COUNT = 20_000_000;
 
   private final ExpressionFactory factory;
-  private final SelectStatement statement;
+
   private final ExchangePlanner exchanges;
   private final DeduplicationPlanner deduplications;
   private final Function<Operator, Subplan> distributor;
 
   WindowPlanner(
       ExpressionFactory factory,
-      SelectStatement statement,
       ExchangePlanner exchanges,
       DeduplicationPlanner deduplications,
       Function<Operator, Subplan> distributor) {
     this.factory = factory;
-    this.statement = statement;
+
     this.exchanges = exchanges;
     this.deduplications = deduplications;
     this.distributor = distributor;
@@ -64,10 +61,7 @@ final class WindowPlanner {
   Subplan planWindow(Window window, Subplan input, List<JsonNode> conditions) {
     List<String> keys = window.keys();
     OptionalLong rankLimit = findRankLimit(window, conditions);
-    boolean isDeduplication =
-        rankLimit.equals(OptionalLong.of(1))
-            && window.inputOrder().isEmpty()
-            && !numbersSubqueryRows(window);
+    boolean isDeduplication = rankLimit.equals(OptionalLong.of(1)) && window.inputOrder().isEmpty();
     Optional<Subplan> grouped = exchanges.findGrouped(input, keys, true);
     if (grouped.isPresent()) {
       return addWindow(window, grouped.get(), isDeduplication);
@@ -124,48 +118,10 @@ final class WindowPlanner {
   }
 
   private Subplan addWindow(Window window, Subplan grouped, boolean isDeduplication) {
-    if (numbersSubqueryRows(window)) {
-      return addOrderedWindow(window, grouped);
-    }
+
     return isDeduplication
         ? deduplications.planInBatch(window, grouped)
         : grouped.addOperator(window);
-  }
-
-  /**
-   * Returns whether {@code window} is the LIMIT or the {@code row_number() OVER ()} of a correlated
-   * subquery, which DuckDB has partitioned by the outer values.
-   */
-  private boolean numbersSubqueryRows(Window window) {
-    List<JsonNode> calls = window.calls().values().stream().map(Expression::getTree).toList();
-    return window.inputOrder().isEmpty()
-        && calls.stream().allMatch(WindowPlanner::numbersUnsortedPartitions)
-        && (calls.stream().allMatch(SelectStatement::isFramedRowNumber)
-            || PlanJson.listObjects(factory.parseQuery(statement.sql())).stream()
-                .noneMatch(WindowPlanner::numbersUnsortedPartitions));
-  }
-
-  private static boolean numbersUnsortedPartitions(JsonNode call) {
-    return SyntaxTrees.getFunctionName(call).equals("row_number")
-        && !call.path("partitions").isEmpty()
-        && call.path("orders").isEmpty()
-        && call.path("arg_orders").isEmpty();
-  }
-
-  /** DuckDB's sort into partitions is not stable, so the batch numbers its rows before it. */
-  private Subplan addOrderedWindow(Window window, Subplan input) {
-    String number = factory.createColumn();
-    Subplan numbered = input.addOperator(DeduplicationPlanner.numberRows(input.root(), number));
-    Map<String, Expression> calls = new LinkedHashMap<>(window.calls());
-    calls.replaceAll(
-        (name, call) -> {
-          JsonNode tree = call.getTree().deepCopy();
-          tree.withArrayProperty("orders").add(new SortKey(number, false, false).toTree());
-          return factory.createExpression(tree);
-        });
-    return numbered
-        .addOperator(new Window(numbered.root(), window.keys(), calls, List.of()))
-        .selectColumns(Operator.mergeColumns(input.root().listColumns(), calls.keySet()), Map.of());
   }
 
   /**

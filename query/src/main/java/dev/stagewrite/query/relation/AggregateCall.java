@@ -1,5 +1,6 @@
 package dev.stagewrite.query.relation;
 
+import dev.stagewrite.query.analysis.OrderSensitiveAggregate;
 import dev.stagewrite.query.engine.Sql;
 import java.util.List;
 import java.util.Set;
@@ -19,19 +20,7 @@ public record AggregateCall(
     @Nullable Expression filter,
     boolean exportsState) {
   /** The functions whose result follows the order of their rows. */
-  public static final Set<String> ORDER_SENSITIVE_FUNCTIONS =
-      Set.of(
-          "first",
-          "last",
-          "any_value",
-          "arbitrary",
-          "list",
-          "array_agg",
-          "string_agg",
-          "group_concat",
-          "listagg",
-          "lttb",
-          "variant_group_object");
+  public static final Set<String> ORDER_SENSITIVE_FUNCTIONS = OrderSensitiveAggregate.NAMES;
 
   /** Returns a call of {@code name} on {@code columns}, without modifiers. */
   public static AggregateCall of(String name, String... columns) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.relation;
 
+import dev.stagewrite.query.engine.RowOrdinals;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,10 @@ import java.util.function.UnaryOperator;
  */
 public record Project(Operator input, List<String> keptColumns, Map<String, Expression> items)
     implements Operator {
+  /** An item that numbers the rows of all batches of a stage in their order, with gaps. */
+  public static final Expression ROW_ORDINAL =
+      Expression.of(RowOrdinals.ORDINAL_SQL).markVolatile();
+
   /** Returns {@code input} with additional columns. */
   public static Operator addColumns(Operator input, Map<String, Expression> items) {
     return items.isEmpty() ? input : new Project(input, input.listColumns(), items);
@@ -57,5 +62,10 @@ public record Project(Operator input, List<String> keptColumns, Map<String, Expr
   @Override
   public Collection<Expression> listExpressions() {
     return items.values();
+  }
+
+  @Override
+  public boolean isOrderSensitive() {
+    return items.containsValue(ROW_ORDINAL);
   }
 }

@@ -139,9 +139,9 @@ class InspectionTest {
     publishJob(createRequest("random", "SELECT id, random() AS noise FROM events"));
     assertThat(verifier.verifyTable(table, null, false).isValid()).isTrue();
     assertThatThrownBy(verifier.verifyTable(table, null, true)::requireValid)
-        .hasMessageContaining("unsplit query")
+        .hasMessageContaining("result of: random")
         .extracting(StagewriteException::getCodeOf)
-        .isEqualTo(ErrorCode.VERIFICATION_MISMATCH);
+        .isEqualTo(ErrorCode.RESULT_NOT_DETERMINED);
   }
 
   @Test

@@ -52,7 +52,7 @@ class GuardEquivalenceTest {
         "SELECT 'all' AS label, k, count(*), grouping(k) FROM t GROUP BY ROLLUP (label, k)",
         "SELECT k, count(b.*) FROM t LEFT JOIN (SELECT id AS other FROM t WHERE id < 5) b ON other = id GROUP BY k HAVING count(b.*) > 0 ORDER BY count(b.*)",
         "SELECT id FROM t WHERE id IN (SELECT k FROM t) AND k IN (0, 1) AND id NOT IN ((SELECT 7), 8) AND regexp_matches(text, '(?i)2027|x')",
-        "SELECT id, x FROM t, unnest((SELECT list(k) FROM t s WHERE s.id = t.id)) v(x)"
+        "SELECT id, x FROM t, unnest((SELECT list(k ORDER BY k) FROM t s WHERE s.id = t.id)) v(x)"
       })
   void keepsTheRows(String sql) {
     fixture.runAndCompare(fixture.createRequest(CTE + sql), 1);

@@ -50,7 +50,8 @@ final class QueryFixture implements AutoCloseable {
   QueryFixture(Path directory) throws SQLException {
     this.directory = directory;
     reference = DriverManager.getConnection("jdbc:duckdb:");
-    executeSql("SET TimeZone = 'UTC'; SET threads = 1");
+    // A caching filter would reorder the rows of the input files.
+    executeSql("SET TimeZone = 'UTC'; SET threads = 1; SET enable_caching_operators = false");
   }
 
   InMemoryObjectStore getStore() {

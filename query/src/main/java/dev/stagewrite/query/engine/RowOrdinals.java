@@ -1,4 +1,4 @@
-package dev.stagewrite.query.plan;
+package dev.stagewrite.query.engine;
 
 import java.math.BigInteger;
 import java.util.Optional;
@@ -14,14 +14,21 @@ public final class RowOrdinals {
   public static final String ORDINAL_SQL =
       "CAST(getvariable('" + BASE_VARIABLE + "') AS HUGEINT) + row_number() OVER ()";
 
+  /**
+   * Numbers the rows of one thread where no window can: in an aggregate call or a correlated
+   * subquery.
+   */
+  public static final String SEQUENCE_NUMBER_SQL = "nextval('stagewrite_row_number')";
+
+  static final String CREATE_SEQUENCE_SQL = "CREATE TEMPORARY SEQUENCE stagewrite_row_number";
+
   private RowOrdinals() {}
 
-  /** Returns the statement that must precede a pass of a batch, if {@code stage} needs one. */
-  public static Optional<String> findSetupStatement(
-      StagePlan stage, int batchIndex, int passIndex) {
+  /** Returns the statement that must precede a pass of a batch, if {@code sql} needs one. */
+  public static Optional<String> findSetupStatement(String sql, int batchIndex, int passIndex) {
     BigInteger base =
         BigInteger.valueOf(((long) batchIndex << Integer.SIZE) + passIndex).shiftLeft(Long.SIZE);
-    return stage.sql().contains(BASE_VARIABLE)
+    return sql.contains(BASE_VARIABLE)
         ? Optional.of("SET VARIABLE " + BASE_VARIABLE + " = " + base)
         : Optional.empty();
   }

@@ -1,0 +1,96 @@
+package dev.stagewrite.query.order;
+
+import dev.stagewrite.query.analysis.BoundExpression;
+import dev.stagewrite.query.analysis.BoundExpression.AggregateCall;
+import dev.stagewrite.query.analysis.BoundExpression.WindowCall;
+import dev.stagewrite.query.analysis.BoundOperator;
+import dev.stagewrite.query.analysis.BoundOperator.Kind;
+import dev.stagewrite.query.analysis.BoundPlan;
+import dev.stagewrite.query.analysis.FunctionRules;
+import dev.stagewrite.query.analysis.OrderSensitiveAggregate;
+import dev.stagewrite.query.order.RowOrderAnalysis.Extent;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds the operators that can give two correct runs of a query different rows. */
+public final class UndeterminedOperators {
+  /** The aggregates that only count or compare. Any function outside both lists is undetermined. */
+  private static final String COMPARING_AGGREGATES =
+      "count|count_star|count_if|countif|min|max|bool_and|bool_or|bit_and|bit_or|bit_xor|bitstring_agg|histogram|histogram_exact|median|mad|quantile|quantile_cont|quantile_disc|regr_count";
+
+  /** The aggregates that are exact unless an operand is a floating-point number. */
+  private static final String ADDING_AGGREGATES = "sum|sum_no_overflow|avg|mean|decimal_average";
+
+  private UndeterminedOperators() {}
+
+  /** Returns a description of each such operator of the unoptimized {@code plan}. */
+  public static List<String> listOperators(BoundPlan plan) {
+    Set<String> descriptions = new LinkedHashSet<>();
+    plan.getExpressions().forEach(call -> describeCall(call).ifPresent(descriptions::add));
+    plan.getOperators()
+        .forEach(operator -> describeOperator(operator).ifPresent(descriptions::add));
+    RowOrderAnalysis analysis = new RowOrderAnalysis(plan);
+    for (RowOrderAnalysis.Reader reader : analysis.getReaders()) {
+      Extent extent = analysis.getOrder(reader.input()).extent();
+      if (extent != Extent.TOTAL && !RowOrderAnalysis.hasOuterRowElements(reader.input())) {
+        descriptions.add(
+            reader.name() + (extent == Extent.NONE ? " of rows without an order" : " among ties"));
+      }
+    }
+    return List.copyOf(descriptions);
+  }
+
+  private static Optional<String> describeCall(BoundExpression call) {
+    String name = call.form().name();
+    if (FunctionRules.VOLATILE_FUNCTIONS.contains(name)) {
+      return Optional.of(name);
+    }
+    if (!call.type().collation().isEmpty()) {
+      return Optional.of("COLLATE " + call.type().collation());
+    }
+    boolean isAggregate =
+        call.form() instanceof AggregateCall
+            || (call.form() instanceof WindowCall window && window.isAggregate());
+    if (RowOrderAnalysis.followsOrder(call) && reordersRows(call.form())) {
+      return Optional.of(name + " among ties");
+    }
+    if (!isAggregate
+        || call.isCall(COMPARING_AGGREGATES)
+        || OrderSensitiveAggregate.NAMES.contains(name)) {
+      return Optional.empty();
+    }
+    if (call.isCall(ADDING_AGGREGATES)) {
+      return Optional.of(name + " of floating-point numbers")
+          .filter(unused -> call.getOperand(0).type().hasId("FLOAT", "DOUBLE"));
+    }
+    return Optional.of(name);
+  }
+
+  /** Returns whether a call sorts, partitions or deduplicates its rows before it reads them. */
+  private static boolean reordersRows(BoundExpression.Form call) {
+    if (call instanceof WindowCall window) {
+      return !window.partitionKeys().isEmpty()
+          || !window.orderKeys().isEmpty()
+          || !window.argumentOrderKeys().isEmpty();
+    }
+    return call instanceof AggregateCall aggregate
+        && (aggregate.isDistinct() || !aggregate.orderKeys().isEmpty());
+  }
+
+  private static Optional<String> describeOperator(BoundOperator operator) {
+    if (operator.detail() instanceof BoundOperator.Deduplication distinct
+        && distinct.isDistinctOn()
+        && !distinct.orderKeys().isEmpty()) {
+      return Optional.of("DISTINCT ON among ties");
+    }
+    if (operator.hasKind(Kind.LOGICAL_ASOF_JOIN)) {
+      return Optional.of("ASOF JOIN among ties");
+    }
+    if (operator.hasKind(Kind.LOGICAL_POSITIONAL_JOIN)) {
+      return Optional.of("POSITIONAL JOIN");
+    }
+    return operator.hasKind(Kind.LOGICAL_SAMPLE) ? Optional.of("SAMPLE") : Optional.empty();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.stagewrite.query.order;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.engine.Column;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Optimizers;
+import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.guard.CteInliningGuard;
+import dev.stagewrite.query.relation.ColumnPruner;
+import dev.stagewrite.query.relation.ExpressionFactory;
+import dev.stagewrite.query.relation.Operator;
+import dev.stagewrite.query.relation.PlanExporter;
+import dev.stagewrite.query.relation.QueryTranslator;
+import dev.stagewrite.query.relation.Relation;
+import dev.stagewrite.query.relation.Scan;
+import dev.stagewrite.query.relation.SharedQuery;
+import dev.stagewrite.query.relation.SharedReference;
+import dev.stagewrite.query.relation.SqlPrinter;
+import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.relation.UnsupportedPlanException;
+import dev.stagewrite.query.relation.With;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Applies {@link RowOrderRestorer} to a query that one engine runs whole. */
+public final class UndividedQueries {
+  /** A filter cannot move below an ordinal later. These optimizers read no statistics. */
+  private static final Set<String> EXPORT_OPTIMIZERS =
+      Set.of("filter_pushdown", "cte_filter_pusher", "cte_inlining", "unused_columns");
+
+  /** A stub calls this function, which users may not. Its row count identifies the input. */
+  private static final String STUB_FUNCTION = "repeat_row";
+
+  private UndividedQueries() {}
+
+  /**
+   * Returns an equivalent of {@code sql} that keeps the order of its rows, or {@code sql} itself if
+   * DuckDB does.
+   *
+   * @param inputs the tables of the query, which must not be temporary objects of {@code engine}
+   */
+  public static String restoreOrder(Engine engine, String sql, Map<String, List<Column>> inputs) {
+    List<Column> columns =
+        AnalysisContext.useEmptyTables(
+            engine,
+            sql,
+            inputs,
+            context -> needsOperators(context) ? engine.describeQuery(sql) : List.of());
+    if (columns.isEmpty()) {
+      return sql;
+    }
+    try {
+      ExpressionFactory factory = new ExpressionFactory(engine);
+      Relation relation =
+          RowOrderRestorer.restoreUndivided(factory, translateQuery(engine, factory, sql, inputs));
+      Map<String, Operator> definitions = new LinkedHashMap<>();
+      return SqlPrinter.formatRelation(
+              relation.mapOperator(
+                  root -> new With(definitions, defineSharedQueries(root, definitions))),
+              columns.stream().map(column -> Sql.quoteIdentifier(column.name())).toList())
+          + "\n";
+    } catch (UnsupportedPlanException | StagewriteException e) {
+      if (engine.isCancelled()) {
+        throw e;
+      }
+      throw new StagewriteException(
+          ErrorCode.INVALID_INPUT,
+          "The order of rows cannot be kept through a subquery or UNION ALL, because DuckDB cannot print the query's plan. Give each call, window, LIMIT and DISTINCT ON that reads the order its own ORDER BY. The cause: "
+              + e.getMessage(),
+          e);
+    }
+  }
+
+  /**
+   * {@link AggregateOrderGuard} wraps a DISTINCT ON, whose expressions the ORDER BY of a set
+   * operation then cannot name. Printed operators name only columns.
+   */
+  private static boolean needsOperators(AnalysisContext context) {
+    return new RowOrderAnalysis(context.getPlan()).isOrderAtRisk()
+        || (context.getPlan().isValid()
+            && context.hasNode(
+                Query.class,
+                query ->
+                    query.body() instanceof QueryBody.Compound
+                        && !query.listSortKeys().isEmpty()
+                        && query.hasNode(Query.class, DistinctOnFilters::selectsFirstRows)));
+  }
+
+  private static Relation translateQuery(
+      Engine engine, ExpressionFactory factory, String sql, Map<String, List<Column>> inputs) {
+    List<Map.Entry<String, List<Column>>> stubs = List.copyOf(inputs.entrySet());
+    try {
+      for (int index = 0; index < stubs.size(); index++) {
+        engine.execute(
+            formatStub(stubs.get(index).getKey(), stubs.get(index).getValue(), index + 1));
+      }
+      CteInliningGuard.enableSafeOptimizers(engine, sql, EXPORT_OPTIMIZERS);
+      QueryTranslator translator =
+          new QueryTranslator(
+              factory,
+              PlanExporter.listAggregateNames(engine),
+              call -> {
+                if (!SyntaxTrees.getFunctionName(call).equals(STUB_FUNCTION)) {
+                  return Optional.empty();
+                }
+                List<String> literals = call.findValuesAsText("text");
+                Map.Entry<String, List<Column>> stub =
+                    stubs.get(Integer.parseInt(literals.get(literals.size() - 1)) - 1);
+                Map<String, String> sourceColumns = new LinkedHashMap<>();
+                stub.getValue()
+                    .forEach(column -> sourceColumns.put(factory.createColumn(), column.name()));
+                return Optional.of(new Scan(Sql.quoteIdentifier(stub.getKey()), sourceColumns));
+              });
+      return ColumnPruner.pruneRelation(
+          translator.translateQuery(factory.parseQuery(PlanExporter.exportPlan(engine, sql))));
+    } finally {
+      engine.enableOnlyOptimizers(Optimizers.ALLOWED);
+      inputs
+          .keySet()
+          .forEach(name -> engine.execute("DROP VIEW IF EXISTS temp." + Sql.quoteIdentifier(name)));
+    }
+  }
+
+  private static String formatStub(String name, List<Column> columns, int rowCount) {
+    return "CREATE TEMPORARY VIEW %s (%s) AS FROM %s(%s, num_rows := %s)"
+        .formatted(
+            Sql.quoteIdentifier(name),
+            columns.stream()
+                .map(column -> Sql.quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", ")),
+            STUB_FUNCTION,
+            columns.stream()
+                .map(column -> "CAST(NULL AS " + column.type() + ")")
+                .collect(Collectors.joining(", ")),
+            rowCount);
+  }
+
+  /** Adds the shared queries of {@code operator} to {@code definitions}, each after its own. */
+  private static Operator defineSharedQueries(
+      Operator operator, Map<String, Operator> definitions) {
+    if (!(operator instanceof SharedReference reference)) {
+      return operator.mapInputs(input -> defineSharedQueries(input, definitions));
+    }
+    SharedQuery query = reference.query();
+    if (!definitions.containsKey(query.name())) {
+      definitions.put(query.name(), defineSharedQueries(query.definition(), definitions));
+    }
+    return new Scan(query.name(), reference.sourceColumns());
+  }
+}
