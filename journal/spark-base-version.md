@@ -25,6 +25,9 @@ parent link, so the predecessor comes from the snapshot log. That costs one read
 S3 states whole seconds, so a commit within a second of the start can fall on either side. A start that the last 100 metadata files
 or the snapshot log no longer cover is unknown, and refuses the overwrite.
 
+The first implementation took the JVM's start time as uptime zero. The uptime also includes the JVM's initialization, so a commit just before
+the application counted as a rival, and a test failed once in two runs. That offset is now measured, and capped at one second.
+
 **Cost.** A long application needs `base-version` after any other writer's commit, also one of its own other threads. A thread that collects,
 appends and then overwrites with the collected rows now replaces its own append, which 0.3.0 refused. A new thread or stream could safely inherit its creator's
 base. It does not, because one rule for each thread is easier to state and check.

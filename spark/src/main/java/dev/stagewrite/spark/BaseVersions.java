@@ -29,6 +29,9 @@ final class BaseVersions {
   /** A version that the table no longer records. Every overwrite on it conflicts. */
   static final long UNKNOWN_VERSION = -1;
 
+  /** Bounds the effect of a step of the driver's clock to the resolution of S3's clock. */
+  private static final long MAXIMUM_INITIALIZATION_MILLIS = 1000;
+
   private static final String STREAM_ID_PROPERTY = "sql.streaming.queryId";
   private static final Map<SparkContext, BaseVersions> VERSIONS_BY_CONTEXT = new WeakHashMap<>();
 
@@ -45,7 +48,14 @@ final class BaseVersions {
   }
 
   private BaseVersions(SparkContext context) {
-    startUptimeMillis = context.startTime() - ManagementFactory.getRuntimeMXBean().getStartTime();
+    RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
+    // The uptime includes the JVM's initialization, which precedes its reported start time.
+    long initializationMillis =
+        runtime.getStartTime() + runtime.getUptime() - System.currentTimeMillis();
+    startUptimeMillis =
+        context.startTime()
+            - runtime.getStartTime()
+            + Math.max(0, Math.min(initializationMillis, MAXIMUM_INITIALIZATION_MILLIS));
   }
 
   /** Returns the bases of the running application. */
