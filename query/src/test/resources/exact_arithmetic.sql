@@ -43,6 +43,9 @@ SELECT round(sum(amount / days), 2), round(sum(amount / days) FILTER (days > 0),
 SELECT floor(max(amount / 0.05)), ceil(min(amount / 0.05)), floor(arg_max(amount / 0.05, days)), floor(sum(DISTINCT abs(amount) / 0.05)), floor(avg(DISTINCT abs(amount) / 0.05)), median(amount / 0.05) FILTER (id < 3) = 56, median(id) / 25 * 3 = 0.3 FROM t
 -- 82.0|-82.0|82.0|112.0|56.0|true|true
 
+SELECT floor(percentile_disc(1) WITHIN GROUP (ORDER BY amount / 0.05)), floor(mode() WITHIN GROUP (ORDER BY abs(amount) / 0.05)) FROM t
+-- 82.0|82.0
+
 SELECT floor(wavg(amount, days) / 0.05), floor(list_avg(list(amount)) / 0.05), floor(avg(amount) / 0.05) FROM t WHERE id = 2
 -- 82.0|82.0|82.0
 
@@ -150,6 +153,9 @@ SELECT round(a, 2) FROM (SELECT id, amount FROM t) PIVOT (avg(amount) FOR id IN 
 
 SELECT 1 FROM (SELECT amount / 0.05 AS id FROM t) a JOIN t USING (id)
 -- error: the join key 'id' unless ON compares it
+
+SELECT id FROM t WHERE (id, amount / 0.05) IN ((2, 82))
+-- error: a comparison of rows
 
 SELECT floor(q), to_json(s) FROM (SELECT amount / 3 AS q FROM t) s
 -- error: also read as a struct

@@ -89,6 +89,11 @@ public final class ExactArithmeticRule implements NodeMapper {
     return result;
   }
 
+  /** Returns whether this rule needs each column of a COLUMNS in {@code item} written out. */
+  public static boolean needsExpansion(SqlExpression item) {
+    return item.findOwnNodes(Call.class).stream().anyMatch(QuotientAnalyzer::isSource);
+  }
+
   /** The plan has no division of constants, and no macro. */
   private static boolean mayHaveQuotient(AnalysisContext context) {
     return context.hasNode(Call.class, QuotientAnalyzer::isSource)

@@ -167,7 +167,8 @@ final class QuotientAnalyzer {
   }
 
   private static Optional<Formula> findContainer(SqlType type) {
-    return type.containsType(QuotientAnalyzer::isDouble)
+    // The type of row(...) has no children, only its text.
+    return type.toString().contains("DOUBLE")
         ? Optional.of(Formula.ofUnsupported(CONTAINERS))
         : Optional.empty();
   }
@@ -177,7 +178,7 @@ final class QuotientAnalyzer {
     return SOURCE_PATTERN.matcher(call.getName()).matches();
   }
 
-  static boolean isDouble(SqlType type) {
+  private static boolean isDouble(SqlType type) {
     return type.getKind() == SqlType.Kind.DOUBLE;
   }
 

@@ -1,6 +1,7 @@
 package dev.stagewrite.query.arithmetic;
 
 import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.OrderKey;
 import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.Call;
 import dev.stagewrite.query.syntax.SqlExpression.Case;
@@ -29,8 +30,15 @@ final class Selections {
         || expression.isOperation(OperationType.OPERATOR_TRY)) {
       return ((Operation) expression).operands();
     }
-    if (!(expression instanceof Call call) || call.arguments().isEmpty()) {
+    if (!(expression instanceof Call call)) {
       return List.of();
+    }
+    // WITHIN GROUP has the value in its ORDER BY.
+    if (call.arguments().size()
+        == (call.hasName("quantile_disc") && !call.orderKeys().isEmpty() ? 1 : 0)) {
+      return call.hasName("mode", "quantile_disc")
+          ? call.orderKeys().stream().map(OrderKey::expression).toList()
+          : List.of();
     }
     List<SqlExpression> operands = call.listOperands();
     return switch (call.getName()) {
