@@ -15,6 +15,7 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.Session;
 import dev.stagewrite.query.planner.CheckNames;
+import dev.stagewrite.query.planner.QueryPlanner;
 import dev.stagewrite.query.source.IcebergSource;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.TruncatedSource;
@@ -22,7 +23,9 @@ import dev.stagewrite.query.source.UnprunedInputs;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -116,9 +119,35 @@ final class InspectedVersion {
                       || name.equalsIgnoreCase(table.getLocation().getName()))
           .forEach(name -> sources.put(name, openSnapshot(name, snapshot)));
     } else {
-      CheckNames.resolveNames(
-              engine, sql, findScope(job, metadata, requestSql), job.getPlan().mode())
-          .forEach((name, meaning) -> sources.put(name, openSource(job, name, meaning)));
+      Map<String, CheckScope.Meaning> meanings =
+          CheckNames.resolveNames(
+              engine, sql, findScope(job, metadata, requestSql), job.getPlan().mode());
+      Set<String> inputNames = new TreeSet<>();
+      meanings.forEach(
+          (name, meaning) -> {
+            switch (meaning) {
+              case RESULT ->
+                  sources.put(name, new FilteredSource(openSnapshot(name, snapshot), resultFilter));
+              case VERSION -> sources.put(name, openSnapshot(name, snapshot));
+              case BASE -> sources.put(name, openBase(name));
+              case INPUT -> inputNames.add(name);
+            }
+          });
+      Map<String, InputSource> inputs =
+          new UnprunedInputs(job)
+              .openInputs(
+                  inputNames,
+                  engine,
+                  sql,
+                  opened -> {
+                    opened.putAll(sources);
+                    return new QueryPlanner(table.getEnvironment())
+                        .defineQuery(inspection.toRequest(table, sql), getSession(), opened);
+                  });
+      inputNames.forEach(
+          name ->
+              sources.put(
+                  name, CheckNames.requireInput(name, Optional.ofNullable(inputs.get(name)))));
     }
     TruncatedSource.truncateColumns(
         sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, sql, inputs));
@@ -133,15 +162,6 @@ final class InspectedVersion {
         metadata,
         sql,
         CheckScope.of(job.getTable().getLocation().getName(), new UnprunedInputs(job).listNames()));
-  }
-
-  private InputSource openSource(Job inspectedJob, String name, CheckScope.Meaning meaning) {
-    return switch (meaning) {
-      case RESULT -> new FilteredSource(openSnapshot(name, snapshot), resultFilter);
-      case VERSION -> openSnapshot(name, snapshot);
-      case BASE -> openBase(name);
-      case INPUT -> CheckNames.requireInput(name, new UnprunedInputs(inspectedJob).openInput(name));
-    };
   }
 
   private InputSource openBase(String name) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ParquetFooter {
   /** Tells the user what to give in place of an unsupported location. */
   public static final String SUPPORTED_INPUTS =
-      "An input is an Iceberg table, or files and prefixes that are all Parquet or all CSV (.csv, .tsv)";
+      "An input is an Iceberg table, or files and prefixes that are all Parquet, all CSV (.csv, .tsv) or all JSON lines (.jsonl, .ndjson)";
 
   static final int MAGIC = 0x31524150;
 

@@ -53,7 +53,9 @@ record PlannedGraph(List<StagePlan> stages, List<List<BatchDescription>> batches
               name,
               sizes.size(),
               sizes.values().stream().mapToLong(Long::longValue).sum(),
-              input.allFiles().files().size() - sizes.size()));
+              input.source().countExcludedFiles()
+                  + input.allFiles().files().size()
+                  - sizes.size()));
     }
     return new InputReport(summaries, warnings);
   }

@@ -8,7 +8,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.plan.JobStages;
 import dev.stagewrite.query.plan.QueryPlan;
-import dev.stagewrite.query.source.InputInventory;
+import dev.stagewrite.query.source.InputChanges;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,24 +26,31 @@ public final class QueryJobOpener {
 
   /**
    * Opens the request's job. Without {@code shouldRestart}, an unfinished job of which an input
-   * file was replaced is invalid input.
+   * file was replaced is invalid input. So is a committed job that fails {@link
+   * InputChanges#checkCommittedJob}.
    */
   public static Result openJob(
       Environment environment,
       QueryRequest request,
       boolean shouldRestart,
       JobOpener.Planner planner) {
-    JobOpener opener = new JobOpener(Table.at(environment, request.table()));
+    Table table = Table.at(environment, request.table());
+    JobOpener opener = new JobOpener(table);
     JobOpener.OpenedJob opened =
         shouldRestart
             ? opener.restartJob(request.jobId(), request.toOptions(), planner)
             : opener.openDerivedJob(request.jobId(), request.toOptions(), planner);
     Job job = opened.job();
     if (job == null) {
-      return new Result(opened, opened.isNew(), List.of());
+      return new Result(
+          opened,
+          opened.isNew(),
+          opened.state().status() == JobState.Status.COMMITTED
+              ? InputChanges.checkCommittedJob(table, opened.state(), request.inputs())
+              : List.of());
     }
     if (opened.state().status() == JobState.Status.COMMITTING) {
-      // A job that turns out to be published is reported, whatever its inputs are now.
+      // A job that turns out to be published is reported like any committed job.
       job.getStateMachine().resolveState();
       return openJob(environment, request, false, planner);
     }
@@ -53,7 +60,7 @@ public final class QueryJobOpener {
     List<String> warnings = new ArrayList<>(QueryPlan.of(job).report().warnings());
     if (!opened.isNew()) {
       JobStages.checkTiling(job);
-      warnings.addAll(InputInventory.checkInputs(job, request.inputs()));
+      warnings.addAll(InputChanges.checkOpenJob(job, request.inputs()));
     }
     return new Result(opened, opened.isNew(), warnings);
   }

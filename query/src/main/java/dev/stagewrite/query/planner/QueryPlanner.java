@@ -187,8 +187,24 @@ public final class QueryPlanner {
             engine,
             new TextSettings(request.csvOptions(), request.jsonOptions(), request.timeZone()),
             new ReadOptions(keepsNanoseconds, column -> false));
-    Map<String, InputSource> sources =
-        resolver.openInputs(request.inputs(), request.inputVersions());
+    return resolver.defineJob(
+        request.inputs(),
+        request.inputVersions(),
+        original,
+        inputs -> planSources(request, identity, session, engine, original, inputs, otherSources));
+  }
+
+  /** Plans the request over its opened inputs, {@code sources}, which it modifies. */
+  private JobDefinition planSources(
+      QueryRequest request,
+      TableIdentity identity,
+      Session session,
+      Engine engine,
+      SelectStatement original,
+      Map<String, InputSource> sources,
+      Map<String, InputSource> otherSources) {
+    Optional<TableHead> head = identity.base();
+    boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
     Map<String, InputSource> allSources = Map.copyOf(sources);
     sources.putAll(otherSources);
     TruncatedSource.truncateColumns(
@@ -244,7 +260,7 @@ public final class QueryPlanner {
         true,
         graph.stages(),
         Json.MAPPER.valueToTree(graph.plan()),
-        resolver.getAttachments(),
+        Map.of(),
         TableProperties.addCheckScopes(
             head, request.properties(), request.mode(), request.toCheckScope()));
   }

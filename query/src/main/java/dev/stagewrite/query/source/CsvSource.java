@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** CSV or JSON files. The plan fixes their types, and the workers read and check every row. */
 public final class CsvSource implements InputSource {
   private final TextOptions options;
+  private final int excludedFileCount;
   private final TextSchema schema;
   private final TextFormat format;
   private final List<Column> columns;
@@ -61,6 +62,7 @@ public final class CsvSource implements InputSource {
       List<ObjectInfo> objects,
       String timeZone) {
     this.options = options;
+    excludedFileCount = directories.countFiles() - objects.size();
     List<InputFile> plainFiles = objects.stream().map(file -> toInputFile(file, options)).toList();
     schema = TextSchema.inferSchema(environment, options, plainFiles);
     // No query reads an ambiguous column, so none of its values makes a row malformed.
@@ -235,6 +237,11 @@ public final class CsvSource implements InputSource {
     return directoryNames.stream()
         .filter(name -> files.stream().allMatch(file -> file.partitionValues().containsKey(name)))
         .toList();
+  }
+
+  @Override
+  public int countExcludedFiles() {
+    return excludedFileCount;
   }
 
   @Override

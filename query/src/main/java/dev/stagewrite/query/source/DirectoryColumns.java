@@ -38,6 +38,7 @@ public final class DirectoryColumns {
           "(?<year>[0-9]{4})-(?<month>[0-9]{1,2})-(?<day>[0-9]{1,2})"
               + "([ T](?<time>[0-9]{2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]{1,6}0{0,3})?)?)(?<offset>Z|[+-][0-9:]{2,5})?)?");
 
+  private final List<Location> files;
   private final Map<String, DirectoryColumn> columnsByFoldedName = new LinkedHashMap<>();
   private final Map<String, Map<String, @Nullable String>> valuesByDirectory =
       new LinkedHashMap<>();
@@ -51,7 +52,8 @@ public final class DirectoryColumns {
   }
 
   /** As above, but a column whose name satisfies {@code isText} keeps the text of its values. */
-  DirectoryColumns(List<Location> files, Predicate<String> isText) {
+  private DirectoryColumns(List<Location> files, Predicate<String> isText) {
+    this.files = files;
     files.forEach(
         file ->
             valuesByDirectory.computeIfAbsent(
@@ -76,6 +78,19 @@ public final class DirectoryColumns {
     valuesByDirectory.replaceAll((directory, values) -> canonicalizeValues(values));
   }
 
+  /** Infers the columns without {@code emptyFiles}. Those that satisfy {@code isText} are text. */
+  DirectoryColumns inferColumns(Set<Location> emptyFiles, Predicate<String> isText) {
+    return emptyFiles.isEmpty() && getColumns().stream().map(Column::name).noneMatch(isText)
+        ? this
+        : new DirectoryColumns(
+            files.stream().filter(file -> !emptyFiles.contains(file)).toList(), isText);
+  }
+
+  /** Returns the number of files of the input, whether or not they are opened. */
+  public int countFiles() {
+    return files.size();
+  }
+
   /** Returns the columns, outermost directory first. */
   public List<Column> getColumns() {
     return columnsByFoldedName.values().stream()
@@ -91,7 +106,7 @@ public final class DirectoryColumns {
     return requireNonNull(valuesByDirectory.get(getDirectory(file)));
   }
 
-  private static String getDirectory(Location file) {
+  static String getDirectory(Location file) {
     return file.uri().substring(0, file.uri().lastIndexOf('/'));
   }
 

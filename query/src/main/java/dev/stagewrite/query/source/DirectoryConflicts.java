@@ -1,7 +1,7 @@
 package dev.stagewrite.query.source;
 
 import dev.stagewrite.query.predicate.ValueRange;
-import dev.stagewrite.query.source.csv.CsvConversions;
+import dev.stagewrite.query.text.DirectoryValue;
 import dev.stagewrite.query.type.SqlType;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -46,7 +46,7 @@ final class DirectoryConflicts {
 
   /** Returns whether a file may store NULL below a directory with the value {@code text}. */
   static boolean allowsNull(String text) {
-    return CsvConversions.NULL_DIRECTORY_TEXTS.contains(text.toLowerCase(Locale.ROOT));
+    return DirectoryValue.NULL_TEXTS.contains(text.toLowerCase(Locale.ROOT));
   }
 
   private static boolean isLess(@Nullable Object left, @Nullable Object right) {

@@ -10,7 +10,7 @@ import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.source.csv.CsvConversions;
+import dev.stagewrite.query.text.DirectoryValue;
 import dev.stagewrite.query.type.SqlTypes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -64,7 +64,7 @@ final class DirectoryValueVerifier {
           "%s OR (epoch_us(%s) - epoch_us(TRY_CAST(%s AS TIMESTAMP))) / 3600e6 BETWEEN -14 AND %s"
               .formatted(periodCondition, value, literal, text.contains(":") ? 14 : 24 + 14);
       case FLOAT, DOUBLE -> equality;
-      default -> CsvConversions.mayLoseInformation(text, column.type()) ? "false" : equality;
+      default -> DirectoryValue.mayLoseInformation(text, column.type()) ? "false" : equality;
     };
   }
 

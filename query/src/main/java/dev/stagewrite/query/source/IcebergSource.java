@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -69,6 +70,7 @@ public final class IcebergSource implements InputSource {
   private final String name;
   private final Location location;
   private final TableMetadata metadata;
+  private final @Nullable Snapshot snapshot;
   private final Schema schema;
   private final List<Column> columns;
   private final FileIO fileIo;
@@ -77,6 +79,9 @@ public final class IcebergSource implements InputSource {
   private final SnapshotManifests snapshotManifests;
   private final List<ManifestFile> manifests;
   private final @Nullable IcebergDeletes deletes;
+
+  /** The planner and the inventory ask for the same filters, and each pass reads the manifests. */
+  private final Map<List<InputFilter>, PinnedInput> inputsByFilters = new ConcurrentHashMap<>();
 
   private record SequencedFile(long sequenceNumber, InputFile file) {}
 
@@ -111,6 +116,7 @@ public final class IcebergSource implements InputSource {
           location, metadata.formatVersion(), MAXIMUM_FORMAT_VERSION);
     }
     this.schema = schema;
+    this.snapshot = snapshot;
     integerBounds = new IntegerBounds(schema.columns());
     columns = IcebergTypes.toColumns(schema);
     if (columns.stream().map(column -> SqlTypes.foldName(column.name())).distinct().count()
@@ -192,6 +198,18 @@ public final class IcebergSource implements InputSource {
 
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
+    return inputsByFilters.computeIfAbsent(List.copyOf(filters), this::readInput);
+  }
+
+  @Nullable Long getSnapshotId() {
+    return snapshot == null ? null : snapshot.snapshotId();
+  }
+
+  int getSchemaId() {
+    return schema.schemaId();
+  }
+
+  private PinnedInput readInput(List<InputFilter> filters) {
     RowPredicate predicate = RowPredicate.parseFilters(filters, columns);
     Expression filter = IcebergFilters.toExpression(predicate, schema, metadata.specs());
     Map<Integer, PartitionSpec> specs = new HashMap<>();

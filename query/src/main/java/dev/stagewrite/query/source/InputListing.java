@@ -21,9 +21,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Selects the data files below a prefix, and refuses a prefix whose files would give missing or
@@ -33,11 +38,12 @@ public final class InputListing {
   static final Pattern HIDDEN_PATTERN =
       Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))|\\._COPYING_$");
   private static final Pattern GLOB_PATTERN = Pattern.compile("[*?\\[{]");
-  private static final List<String> EXTENSIONS = List.of(".parquet", ".csv", ".tsv");
+  private static final List<String> EXTENSIONS =
+      List.of(".parquet", ".csv", ".tsv", ".jsonl", ".ndjson");
 
   private InputListing() {}
 
-  static List<ObjectInfo> listFiles(Environment environment, String name, Location prefix) {
+  static FileListing listFiles(Environment environment, String name, Location prefix) {
     Supplier<List<ObjectInfo>> listing =
         environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
     boolean areAncestorsReadable = TableDirectories.checkAncestors(environment, name, prefix);
@@ -51,13 +57,15 @@ public final class InputListing {
     }
     UncommittedWrites writes = new UncommittedWrites(name, prefix, objectsByPath);
     List<ObjectInfo> files = new ArrayList<>();
+    List<FileListing.Problem> problems = new ArrayList<>();
+    Set<String> markerPaths = findDirectoryMarkers(objectsByPath);
     objectsByPath.forEach(
         (path, object) -> {
           TableDirectories.checkDescendant(name, prefix, path);
           if (HIDDEN_PATTERN.matcher(path).find()) {
             writes.checkHiddenFile(path);
-          } else {
-            checkNotCopy(name, object, path, objectsByPath);
+          } else if (!markerPaths.contains(path)) {
+            findCopy(name, object, path, objectsByPath).ifPresent(problems::add);
             writes.checkDataFile(path);
             if (!areAncestorsReadable) {
               TableDirectories.checkFileName(name, object.location());
@@ -66,7 +74,27 @@ public final class InputListing {
           }
         });
     writes.checkRemovedFiles(environment);
-    return files;
+    problems.addAll(writes.listProblems());
+    return new FileListing(files, problems);
+  }
+
+  /** Returns the paths of the empty objects by which consoles, Hadoop and EMR mark a directory. */
+  private static Set<String> findDirectoryMarkers(Map<String, ObjectInfo> objectsByPath) {
+    List<String> emptyPaths =
+        objectsByPath.entrySet().stream()
+            .filter(entry -> entry.getValue().sizeBytes() == 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    NavigableSet<String> paths =
+        new TreeSet<>(emptyPaths.isEmpty() ? Set.of() : objectsByPath.keySet());
+    return emptyPaths.stream()
+        .filter(
+            path ->
+                path.isEmpty()
+                    || path.endsWith("/")
+                    || path.endsWith("_$folder$")
+                    || Objects.toString(paths.ceiling(path + "/"), "").startsWith(path + "/"))
+        .collect(Collectors.toSet());
   }
 
   static StagewriteException createNoFilesException(String name, Location prefix) {
@@ -81,7 +109,7 @@ public final class InputListing {
   }
 
   /** Transfer programs and editors append a suffix to the name of the file that they copy. */
-  private static void checkNotCopy(
+  private static Optional<FileListing.Problem> findCopy(
       String name, ObjectInfo object, String path, Map<String, ObjectInfo> objectsByPath) {
     for (String extension : EXTENSIONS) {
       int start = path.lastIndexOf(extension);
@@ -91,11 +119,15 @@ public final class InputListing {
               ? objectsByPath.get(path.substring(0, end))
               : null;
       if (original != null && object.sizeBytes() > 0) {
-        throw StagewriteException.ofInvalidInput(
-            "Input '%s' has %s beside %s, of which it may be a temporary or backup copy. Delete or rename it, or name the files to read",
-            name, object.location(), original.location().getName());
+        return Optional.of(
+            new FileListing.Problem(
+                object.location(),
+                String.format(
+                    "Input '%s' has %s beside %s, of which it may be a temporary or backup copy. Delete or rename it, or name the files to read",
+                    name, object.location(), original.location().getName())));
       }
     }
+    return Optional.empty();
   }
 
   /**

@@ -7,12 +7,12 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.S3Settings;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.core.table.TableLayout;
-import dev.stagewrite.query.input.TextFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,7 +27,6 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +41,8 @@ public final class InputLocator {
   private final Map<Map.Entry<String, List<Location>>, Supplier<Supplier<Content>>> startedInputs;
   private final UnaryOperator<TableMetadata> selectMetadata;
 
-  /** The metadata of an Iceberg table, or else at least one file that is not empty. */
-  record Content(@Nullable TableMetadata metadata, List<ObjectInfo> files) {
-    InputInventory.Entry toInventoryEntry() {
-      Snapshot snapshot = metadata == null ? null : metadata.currentSnapshot();
-      return new InputInventory.Entry(files, snapshot == null ? null : snapshot.snapshotId(), null);
-    }
-  }
+  /** The metadata of an Iceberg table, or else a listing with at least one file or problem. */
+  record Content(@Nullable TableMetadata metadata, FileListing listing) {}
 
   /** What one location is: a table, else a file, else a prefix. */
   private record Probe(
@@ -93,7 +87,9 @@ public final class InputLocator {
     Supplier<Supplier<Content>> started = startedInputs.remove(Map.entry(name, givenLocations));
     Content content = (started != null ? started.get() : probeInput(name, givenLocations)).get();
     TableMetadata metadata = content.metadata();
-    return metadata == null ? content : new Content(selectMetadata.apply(metadata), List.of());
+    return metadata == null
+        ? content
+        : new Content(selectMetadata.apply(metadata), FileListing.EMPTY);
   }
 
   private Supplier<Content> probeInput(String name, List<Location> givenLocations) {
@@ -101,6 +97,7 @@ public final class InputLocator {
     List<Probe> probes =
         environment.parallelism().map(givenLocations, given -> probeLocation(name, given));
     List<ObjectInfo> files = new ArrayList<>();
+    List<FileListing.Problem> problems = new ArrayList<>();
     for (int index = 0; index < locations.size(); index++) {
       Location location = locations.get(index);
       Probe probe = probes.get(index);
@@ -111,20 +108,23 @@ public final class InputLocator {
               "Input '%s' combines the Iceberg table %s with other locations; give the table an input of its own",
               name, location);
         }
-        return () -> new Content(metadata.get().get(), List.of());
+        return () -> new Content(metadata.get().get(), FileListing.EMPTY);
       }
       Location given = givenLocations.get(index);
-      files.addAll(
-          probe.file().map(List::of).orElseGet(() -> listFiles(name, given, probe.staleness())));
+      FileListing listing =
+          probe
+              .file()
+              .map(file -> new FileListing(List.of(file), List.of()))
+              .orElseGet(() -> listFiles(name, given, probe.staleness()));
+      files.addAll(listing.files());
+      problems.addAll(listing.problems());
     }
     InputListing.checkDistinct(name, files);
-    files.forEach(file -> refuseTruncatedFile(name, file));
+    files.stream()
+        .filter(file -> file.sizeBytes() == 0)
+        .forEach(file -> problems.add(describeEmptyFile(name, file.location())));
     files.removeIf(file -> file.sizeBytes() == 0);
-    if (files.isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "Input '%s' has no columns: all files at %s are empty", name, locations);
-    }
-    return () -> new Content(null, List.copyOf(files));
+    return () -> new Content(null, new FileListing(List.copyOf(files), List.copyOf(problems)));
   }
 
   private Probe probeLocation(String name, Location given) {
@@ -140,7 +140,12 @@ public final class InputLocator {
     Supplier<Optional<Supplier<TableMetadata>>> table =
         startRequest(isProbablyPrefix, () -> findMetadata(location));
     Supplier<Duration> staleness =
-        startRequest(isProbablyPrefix, () -> store.getListingStaleness(location));
+        startRequest(
+            isProbablyPrefix,
+            () ->
+                store
+                    .findListingStaleness(location)
+                    .orElseThrow(() -> createUnknownStalenessException(name, location)));
     Optional<ObjectInfo> file =
         given.equals(location)
             ? store
@@ -155,6 +160,12 @@ public final class InputLocator {
                 .filter(InputLocator::isMetadata)
                 .map(metadataFile -> () -> readMetadata(metadataFile)),
         staleness);
+  }
+
+  private static StagewriteException createUnknownStalenessException(String name, Location prefix) {
+    return StagewriteException.ofInvalidInput(
+        "Input '%s' at %s is no table or file, and a listing of it could omit files, because the store does not state how long its listings lag. Set %s where the job is planned, to 0 if the store's listings are strongly consistent, or name the files to read",
+        name, prefix, S3Settings.LISTING_STALENESS_VARIABLE);
   }
 
   private TableMetadata loadCatalogTable(String name, Location location) {
@@ -226,15 +237,11 @@ public final class InputLocator {
     }
   }
 
-  /** Directory markers and Hive's empty buckets also have no bytes, but not these extensions. */
-  private static void refuseTruncatedFile(String name, ObjectInfo file) {
-    if (file.sizeBytes() == 0
-        && (file.location().getName().endsWith(".parquet")
-            || TextFormat.Kind.findKind(file.location()).isPresent())) {
-      throw StagewriteException.ofInvalidInput(
-          "Input '%s' has the file %s with 0 bytes, which is truncated or still being written. Write it again, or delete it if it should have no rows",
-          name, file.location());
-    }
+  private static FileListing.Problem describeEmptyFile(String name, Location file) {
+    return new FileListing.Problem(
+        file,
+        "Input '%s' has the file %s with 0 bytes, which is truncated or still being written. Write it again, or delete it if it should have no rows"
+            .formatted(name, file));
   }
 
   private TableMetadata readMetadata(Location location) {
@@ -251,12 +258,12 @@ public final class InputLocator {
     return Table.parseMetadata(location, content);
   }
 
-  private List<ObjectInfo> listFiles(String name, Location given, Supplier<Duration> staleness) {
+  private FileListing listFiles(String name, Location given, Supplier<Duration> staleness) {
     waitForListing(staleness.get());
     Location prefix = given.removeTrailingSlash();
-    List<ObjectInfo> files = InputListing.listFiles(environment, name, prefix);
-    if (!files.isEmpty()) {
-      return files;
+    FileListing listing = InputListing.listFiles(environment, name, prefix);
+    if (!listing.equals(FileListing.EMPTY)) {
+      return listing;
     }
     if (given.equals(prefix) && !given.isLocal() && !given.getKey().isEmpty() && isObject(given)) {
       throw StagewriteException.of(

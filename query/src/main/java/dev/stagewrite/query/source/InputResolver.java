@@ -1,32 +1,33 @@
 package dev.stagewrite.query.source;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.ObjectInfo;
-import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.text.TextOptions;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Fixes the content of inputs, and reads their schemas. */
 public final class InputResolver {
-  private static final int CONCURRENT_INPUT_COUNT = 8;
+  /** Each input has concurrent requests of its own. */
+  static final int CONCURRENT_INPUT_COUNT = 8;
 
   private final Environment environment;
+  private final Engine engine;
   private final ReadOptions parquetOptions;
   private final TextSettings textSettings;
   private final InputLocator locator;
-  private final Map<String, InputInventory.Entry> inventory = new ConcurrentSkipListMap<>();
 
   /**
    * Creates a resolver at the time of the submit, from which the staleness bound of listings
@@ -51,50 +52,64 @@ public final class InputResolver {
     this.parquetOptions = parquetOptions;
     this.textSettings = textSettings;
     this.environment = environment;
+    this.engine = engine;
     this.locator = locator;
   }
 
-  /** Takes only the options of CSV inputs, which get the time zone of {@code engine}. */
-  public InputResolver(
-      Environment environment,
-      InputLocator locator,
-      Engine engine,
-      Map<String, List<String>> csvOptions,
-      ReadOptions parquetOptions) {
-    this(
-        environment,
-        locator,
-        engine,
-        new TextSettings(
-            csvOptions,
-            Map.of(),
-            engine.query("SELECT current_setting('TimeZone')", row -> row.getString(1)).get(0)),
-        parquetOptions);
-  }
-
-  static String formatCsvAttachmentName(String inputName) {
-    return "csv-" + Digests.computeSha256(inputName.getBytes(UTF_8)) + ".parquet";
-  }
-
-  /** Returns the files that must be stored with the plan. */
-  public Map<String, Payload> getAttachments() {
-    return Map.of(InputInventory.ATTACHMENT_NAME, new InputInventory(inventory).toPayload());
-  }
-
-  /** Opens inputs concurrently, and returns them by name. {@code versions} selects snapshots. */
-  public Map<String, InputSource> openInputs(
-      Map<String, List<Location>> locationsByName, Map<String, String> versions) {
-    Map<String, InputSource> sources = new ConcurrentSkipListMap<>();
+  /**
+   * Opens the inputs, and returns the job of {@code planner} with their inventory. The planner gets
+   * a mutable map of the sources by name, and may be called several times.
+   *
+   * @param versions selects snapshots, by input name
+   */
+  public JobDefinition defineJob(
+      Map<String, List<Location>> locationsByName,
+      Map<String, String> versions,
+      SelectStatement statement,
+      Function<Map<String, InputSource>, JobDefinition> planner) {
+    Map<String, IcebergSource> tables = new ConcurrentHashMap<>();
+    Map<String, FileSources> fileInputs = new ConcurrentHashMap<>();
     environment
         .parallelism()
         .limitTo(CONCURRENT_INPUT_COUNT)
         .forEach(
             List.copyOf(locationsByName.entrySet()),
-            input ->
-                sources.put(
-                    input.getKey(),
-                    openInput(input.getKey(), input.getValue(), versions.get(input.getKey()))));
-    return sources;
+            input -> {
+              String name = input.getKey();
+              InputLocator.Content content =
+                  locateInput(name, input.getValue(), versions.get(name));
+              if (content.metadata() == null) {
+                fileInputs.put(name, createFileSources(name, input.getValue(), content.listing()));
+              } else {
+                tables.put(
+                    name,
+                    openTable(name, input.getValue(), content.metadata(), versions.get(name)));
+              }
+            });
+    DirectoryPruner.Pass pass =
+        new DirectoryPruner(
+                environment,
+                fileInputs,
+                sources -> {
+                  sources.putAll(tables);
+                  return planner.apply(sources);
+                })
+            .planQuery(engine, statement.sql());
+
+    Map<String, InputInventory.Entry> inventory = new TreeMap<>();
+    fileInputs.forEach(
+        (name, input) ->
+            inventory.put(
+                name, input.toInventoryEntry(requireNonNull(pass.directories().get(name)))));
+    tables.forEach(
+        (name, table) ->
+            inventory.put(
+                name,
+                InputInventory.Entry.ofTable(
+                    table, versions.get(name), pass.scans().getOrDefault(name, List.of()))));
+    return pass.job()
+        .withAttachments(
+            Map.of(TableLayout.INVENTORY_NAME, new InputInventory(inventory).toPayload()));
   }
 
   /** Opens one Iceberg table, or any number of files and prefixes that are all of one format. */
@@ -102,41 +117,49 @@ public final class InputResolver {
     return openInput(name, givenLocations, null);
   }
 
-  private InputSource openInput(
+  InputSource openInput(String name, List<Location> givenLocations, @Nullable String version) {
+    InputLocator.Content content = locateInput(name, givenLocations, version);
+    return content.metadata() == null
+        ? createFileSources(name, givenLocations, content.listing()).openAllDirectories()
+        : openTable(name, givenLocations, content.metadata(), version);
+  }
+
+  private InputLocator.Content locateInput(
       String name, List<Location> givenLocations, @Nullable String version) {
-    List<Location> locations = givenLocations.stream().map(Location::removeTrailingSlash).toList();
     InputLocator.Content content = locator.locateInput(name, givenLocations);
-    inventory.put(name, content.toInventoryEntry());
-    Optional<TextOptions> textOptions = textSettings.findOptions(name, content.files());
-    TableMetadata metadata = content.metadata();
-    if (metadata != null) {
-      Snapshot snapshot = metadata.currentSnapshot();
-      if (version != null) {
-        snapshot = SnapshotSelector.selectSnapshot(name, metadata, version);
-        inventory.put(name, new InputInventory.Entry(List.of(), snapshot.snapshotId(), version));
-      }
-      return new IcebergSource(
-          environment,
-          name,
-          locations.get(0),
-          metadata,
-          snapshot,
-          SnapshotSelector.selectSchema(metadata, snapshot, version));
-    }
-    if (version != null) {
+
+    if (version != null && content.metadata() == null) {
       throw StagewriteException.ofInvalidInput(
           "Input '%s' has the version '%s', but is not an Iceberg table", name, version);
     }
-    List<ObjectInfo> files = content.files();
-    if (textOptions.isPresent()) {
-      return new CsvSource(
-          environment,
-          textOptions.get(),
-          locations,
-          new DirectoryColumns(files.stream().map(ObjectInfo::location).toList()),
-          files,
-          textSettings.timeZone());
-    }
-    return new ParquetSource(environment, name, locations, files, parquetOptions);
+    return content;
+  }
+
+  private IcebergSource openTable(
+      String name,
+      List<Location> givenLocations,
+      TableMetadata metadata,
+      @Nullable String version) {
+    // Refuses the options of a text format.
+    textSettings.findOptions(name, List.of());
+    Snapshot snapshot = SnapshotSelector.findSnapshot(name, metadata, version);
+    return new IcebergSource(
+        environment,
+        name,
+        givenLocations.get(0).removeTrailingSlash(),
+        metadata,
+        snapshot,
+        SnapshotSelector.selectSchema(metadata, snapshot, version));
+  }
+
+  private FileSources createFileSources(
+      String name, List<Location> givenLocations, FileListing listing) {
+    return FileSources.of(
+        environment,
+        name,
+        givenLocations.stream().map(Location::removeTrailingSlash).toList(),
+        listing,
+        textSettings,
+        parquetOptions);
   }
 }

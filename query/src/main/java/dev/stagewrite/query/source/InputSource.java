@@ -17,6 +17,11 @@ public interface InputSource {
   /** Returns the columns that the SQL sees. */
   List<Column> getColumns();
 
+  /** Returns the number of files that were not opened, because their directories are excluded. */
+  default int countExcludedFiles() {
+    return 0;
+  }
+
   /** Returns the size of all files. */
   long sumSizeBytes();
 

@@ -4,8 +4,10 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.parquet.FieldNode;
+import dev.stagewrite.query.predicate.ValueRange;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,13 +16,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The one schema under which all Parquet files of an input are read. */
 final class MergedSchema {
   /** Not the NULL type, whose expressions DuckDB folds, so that the column would seem unread. */
   private static final SqlType UNREADABLE_TYPE = SqlType.VARCHAR;
+
+  /** A DOUBLE holds every integer up to this magnitude. */
+  private static final BigDecimal MAXIMUM_EXACT_INTEGER = BigDecimal.valueOf(1L << 53);
 
   private final Map<String, Column> columns = new LinkedHashMap<>();
 
@@ -32,8 +39,10 @@ final class MergedSchema {
   /** The stored forms of each column, by its folded name. */
   private final Map<String, List<StoredColumn>> groups;
 
-  /** A column as one or more files store it, and the first of those files. */
-  record StoredColumn(FieldNode node, Location file) {}
+  /**
+   * A column as one or more files store it, the first of those files, and its range in all of them.
+   */
+  record StoredColumn(FieldNode node, Location file, Supplier<ValueRange> range) {}
 
   /**
    * Merges the columns of equal names, ignoring case. A column of {@code submicrosecondNames},
@@ -95,22 +104,64 @@ final class MergedSchema {
             : UNREADABLE_TYPE;
       }
     }
-    // A timestamp without a stated kind is an instant if the other files have instants.
-    for (SqlType timestamp : List.of(SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)) {
-      for (UnaryOperator<SqlType> conversion : unitConversions) {
-        Optional<SqlType> type =
-            mergeTypes(name, group, node -> conversion.apply(node.getType(timestamp)));
-        if (type.isPresent()) {
-          problems.remove(name);
-          return type.get();
-        }
-      }
+    Optional<SqlType> merged =
+        mergeUnits(name, group, unitConversions)
+            .or(() -> mergeValues(name, group, unitConversions));
+    if (merged.isPresent()) {
+      problems.remove(name);
+      return merged.get();
     }
     return group.stream()
         .map(stored -> stored.node().getType(SqlType.TIMESTAMP))
         .filter(type -> !type.containsType(SqlType.NULL::equals))
         .findFirst()
         .orElse(UNREADABLE_TYPE);
+  }
+
+  private Optional<SqlType> mergeUnits(
+      String name, List<StoredColumn> group, List<UnaryOperator<SqlType>> unitConversions) {
+    // A timestamp without a stated kind is an instant if the other files have instants.
+    for (SqlType timestamp : List.of(SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)) {
+      for (UnaryOperator<SqlType> conversion : unitConversions) {
+        Optional<SqlType> type =
+            mergeTypes(name, group, node -> conversion.apply(node.getType(timestamp)));
+        if (type.isPresent()) {
+          return type;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns a type that holds the values which the statistics allow, although none holds the stored
+   * types. pandas writes DOUBLE for integers with a NULL, and for a column of only NULLs.
+   */
+  private Optional<SqlType> mergeValues(
+      String name, List<StoredColumn> group, List<UnaryOperator<SqlType>> unitConversions) {
+    List<StoredColumn> withValues =
+        group.stream().filter(stored -> stored.range().get().mayHaveValue()).toList();
+    if (withValues.isEmpty()) {
+      return mergeUnits(name, group.subList(group.size() - 1, group.size()), unitConversions);
+    }
+    List<StoredColumn> others =
+        withValues.stream().filter(stored -> !hasSmallIntegers(stored)).toList();
+    boolean fitsDouble =
+        !others.isEmpty()
+            && others.stream()
+                .allMatch(stored -> stored.node().getType(SqlType.TIMESTAMP).isFloatingPoint());
+    return mergeUnits(name, withValues, unitConversions)
+        .or(() -> fitsDouble ? Optional.of(SqlType.of(SqlType.Kind.DOUBLE)) : Optional.empty());
+  }
+
+  private static boolean hasSmallIntegers(StoredColumn stored) {
+    ValueRange range = stored.range().get();
+    return stored.node().getType(SqlType.TIMESTAMP).isInteger()
+        && Stream.of(range.lower(), range.upper())
+            .allMatch(
+                bound ->
+                    bound instanceof BigDecimal number
+                        && number.abs().compareTo(MAXIMUM_EXACT_INTEGER) <= 0);
   }
 
   /** Returns the common type, or records the first conflict in {@link #problems}. */

@@ -2,24 +2,20 @@ package dev.stagewrite.query.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
-import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.parquet.FieldNode;
-import dev.stagewrite.query.parquet.FooterCache;
-import dev.stagewrite.query.parquet.ParquetField;
-import dev.stagewrite.query.parquet.ParquetFooter;
 import dev.stagewrite.query.parquet.WriterMetadata;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.predicate.RowPredicate;
 import dev.stagewrite.query.predicate.ValueRange;
-import dev.stagewrite.query.source.csv.CsvConversions;
+import dev.stagewrite.query.source.FooterSummarizer.DescribedFile;
+import dev.stagewrite.query.source.FooterSummarizer.FileSchema;
+import dev.stagewrite.query.text.DirectoryValue;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
 import java.util.ArrayList;
@@ -30,39 +26,22 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
 
 /** Parquet files with ETags. Every footer is read, so that all batches get one schema. */
 public final class ParquetSource implements InputSource {
-  /** Footer reads are small and wait for the store, so more of them run at once. */
-  private static final int CONCURRENCY_FACTOR = 16;
-
-  /** Each read beyond the usual concurrency needs a new thread and connection. */
-  private static final int FILES_PER_EXTRA_READ = 32;
-
-  private static final int FIRST_TAIL_BYTES = 64 << 10;
-
-  /** The bytes that a footer read requests: somewhat more than the recent footers had. */
-  private final AtomicInteger tailBytes = new AtomicInteger(FIRST_TAIL_BYTES);
-
-  /** The folded names of the columns with a bound that is not a whole microsecond. */
-  private final Set<String> submicrosecondNames = ConcurrentHashMap.newKeySet();
-
-  /** By folded column name, why a file's encoding of that column cannot be read. */
-  private final Map<String, String> encodingProblems = new ConcurrentHashMap<>();
+  private static final ValueRange NO_VALUES = new ValueRange(null, null, false, false);
 
   private final String name;
   private final List<DescribedFile> files;
   private final MergedSchema schema;
+  private final int excludedFileCount;
   private final Set<Location> locations;
   private final Environment environment;
 
@@ -72,17 +51,6 @@ public final class ParquetSource implements InputSource {
   /** The columns that only directory names supply. */
   private final List<String> directoryNames = new ArrayList<>();
 
-  /**
-   * One distinct schema.
-   *
-   * @param fields the stored columns, followed by a pandas range index
-   * @param fieldIndexes the index in {@code fields} by folded name
-   */
-  private record FileSchema(List<FieldNode> fields, Map<String, Integer> fieldIndexes) {}
-
-  private record DescribedFile(
-      InputFile file, FileSchema schema, FileBounds bounds, long rowCount) {}
-
   /** Reads the footers of {@code objects}, which are the files at {@code locations}. */
   public ParquetSource(
       Environment environment,
@@ -90,33 +58,51 @@ public final class ParquetSource implements InputSource {
       List<Location> locations,
       List<ObjectInfo> objects,
       ReadOptions options) {
+    this(
+        environment,
+        name,
+        locations,
+        new DirectoryColumns(objects.stream().map(ObjectInfo::location).toList()),
+        objects,
+        List.of(),
+        options);
+  }
+
+  /** Takes the arguments of {@link FileSources.Opener}. */
+  ParquetSource(
+      Environment environment,
+      String name,
+      List<Location> locations,
+      DirectoryColumns directories,
+      List<ObjectInfo> objects,
+      List<ObjectInfo> schemaObjects,
+      ReadOptions options) {
+    excludedFileCount = directories.countFiles() - objects.size();
     this.name = name;
     this.locations = Set.copyOf(locations);
     this.environment = environment;
-    ConcurrentMap<List<FieldNode>, FileSchema> schemas = new ConcurrentHashMap<>();
-    int usualLimit = environment.parallelism().limit();
-    List<DescribedFile> allFiles =
-        environment
-            .parallelism()
-            .withLimit(
-                Math.min(
-                    CONCURRENCY_FACTOR * usualLimit,
-                    usualLimit + objects.size() / FILES_PER_EXTRA_READ))
-            .map(objects, file -> describeFile(environment.store(), file, schemas));
+    FooterSummarizer summarizer = new FooterSummarizer(environment);
+    List<DescribedFile> allFiles = summarizer.describeFiles(objects);
     files = new ArrayList<>(allFiles);
+    Set<Location> emptyFiles = new HashSet<>();
     if (allFiles.stream().anyMatch(file -> file.rowCount() > 0)) {
-      files.removeIf(file -> file.rowCount() == 0);
+      files.removeIf(file -> file.rowCount() == 0 && emptyFiles.add(file.file().location()));
     }
+    List<MergedSchema.StoredColumn> storedColumns = listStoredColumns(allFiles);
+    addCompatibleColumns(
+        new FooterSummarizer(environment).describeReadableFiles(schemaObjects),
+        directories,
+        storedColumns);
     schema =
         new MergedSchema(
-            name, listStoredColumns(allFiles), options.keepsNanoseconds(), submicrosecondNames);
+            name, storedColumns, options.keepsNanoseconds(), summarizer.getSubmicrosecondNames());
     for (Column column : schema.getColumns()) {
-      String problem = encodingProblems.get(SqlTypes.foldName(column.name()));
+      String problem = summarizer.findEncodingProblem(column.name());
       if (problem != null) {
         schema.addProblem(column.name(), problem);
       }
     }
-    addDirectoryColumns(options);
+    addDirectoryColumns(directories, emptyFiles, options);
   }
 
   /**
@@ -142,7 +128,9 @@ public final class ParquetSource implements InputSource {
         for (FieldNode field : file.schema().fields()) {
           if (readSchemas.contains(file.schema())
               || suppliedNames.add(SqlTypes.foldName(field.name()))) {
-            storedColumns.add(new MergedSchema.StoredColumn(field, file.file().location()));
+            storedColumns.add(
+                new MergedSchema.StoredColumn(
+                    field, file.file().location(), () -> mergeRanges(file.schema(), field)));
           }
         }
       }
@@ -150,90 +138,59 @@ public final class ParquetSource implements InputSource {
     return storedColumns;
   }
 
-  private DescribedFile describeFile(
-      ObjectStore store, ObjectInfo file, ConcurrentMap<List<FieldNode>, FileSchema> schemas) {
-    try (FooterBudget.Reservation reservation = FooterBudget.SHARED.createReservation()) {
-      ParquetFooter footer =
-          FooterCache.getFooter(
-              store,
-              file.location(),
-              file.etag(),
-              file.sizeBytes(),
-              () ->
-                  ParquetFooter.read(
-                      store,
-                      file.location(),
-                      file.etag(),
-                      file.sizeBytes(),
-                      tailBytes.get(),
-                      reservation::reserveBytes));
-      tailBytes.updateAndGet(bytes -> Math.max(bytes - bytes / 64, footer.getSizeBytes() / 8 * 9));
-      footer.getFields().stream()
-          .filter(field -> field.hasSubmicrosecondBound(footer.getMetadata().getRow_groups()))
-          .forEach(field -> submicrosecondNames.add(SqlTypes.foldName(field.getName())));
-      for (ParquetField field : footer.getFields()) {
-        field
-            .findEncodingProblem(footer.getMetadata().getRow_groups())
-            .ifPresent(
-                problem ->
-                    encodingProblems.putIfAbsent(
-                        SqlTypes.foldName(field.getName()),
-                        "in " + file.location() + " " + problem));
-      }
-      return summarizeFooter(file, footer, schemas);
-    }
+  /** Returns the range of {@code field} in all files that have {@code fileSchema}. */
+  private ValueRange mergeRanges(FileSchema fileSchema, FieldNode field) {
+    int index = fileSchema.fields().indexOf(field);
+    return files.stream()
+        .filter(file -> file.schema().equals(fileSchema))
+        .map(file -> file.bounds().getRange(index))
+        .reduce(NO_VALUES, ValueRange::mergeWith);
   }
 
-  private static DescribedFile summarizeFooter(
-      ObjectInfo file, ParquetFooter footer, ConcurrentMap<List<FieldNode>, FileSchema> schemas) {
-    FileMetaData metadata = footer.getMetadata();
-    List<FieldNode> fields = new ArrayList<>();
-    footer.getFields().forEach(field -> fields.add(field.node()));
-    footer
-        .getWriterMetadata()
-        .findRangeIndex()
-        .filter(
-            index ->
-                !index.name().equals(WriterMetadata.UNNAMED_INDEX_NAME)
-                    && fields.stream()
-                        .noneMatch(field -> field.name().equalsIgnoreCase(index.name())))
-        .ifPresent(index -> fields.add(index.toNode()));
-    FileSchema schema = schemas.computeIfAbsent(fields, unused -> indexFields(file, fields));
-    List<Long> offsets =
-        metadata.getRow_groups().stream()
-            .filter(rowGroup -> rowGroup.getNum_rows() > 0)
-            .map(ParquetFooter::getOffset)
-            .toList();
-    return new DescribedFile(
-        new InputFile(
-            file.location(), file.sizeBytes(), file.etag(), Map.of(), null, null, offsets, null),
-        schema,
-        new FileBounds(footer),
-        metadata.getNum_rows());
-  }
-
-  private static FileSchema indexFields(ObjectInfo file, List<FieldNode> fields) {
-    Map<String, Integer> indexes = new HashMap<>();
-    for (FieldNode field : fields) {
-      if (indexes.put(SqlTypes.foldName(field.name()), indexes.size()) != null) {
-        throw StagewriteException.ofInvalidInput(
-            "%s has two columns named '%s', ignoring case", file.location(), field.name());
+  /** Adds those columns of {@code otherFiles} that conflict with none of {@code storedColumns}. */
+  private static void addCompatibleColumns(
+      List<DescribedFile> otherFiles,
+      DirectoryColumns directories,
+      List<MergedSchema.StoredColumn> storedColumns) {
+    Map<String, SqlType> types = new HashMap<>();
+    Predicate<FieldNode> tryMerge =
+        field -> {
+          String key = SqlTypes.foldName(field.name());
+          Optional<SqlType> merged =
+              SqlTypes.mergeTypes(
+                  types.getOrDefault(key, SqlType.NULL), field.getType(SqlType.TIMESTAMP));
+          merged.ifPresent(type -> types.put(key, type));
+          return merged.isPresent();
+        };
+    Set<FieldNode> knownFields =
+        storedColumns.stream()
+            .map(MergedSchema.StoredColumn::node)
+            .filter(tryMerge)
+            .collect(Collectors.toCollection(HashSet::new));
+    for (DescribedFile file : otherFiles) {
+      for (FieldNode field : file.schema().fields()) {
+        if (knownFields.add(field)
+            && field.findProblem().isEmpty()
+            && directories.getColumns().stream()
+                .noneMatch(column -> SqlTypes.isSameName(column.name(), field.name()))
+            && tryMerge.test(field)) {
+          storedColumns.add(
+              new MergedSchema.StoredColumn(field, file.file().location(), () -> NO_VALUES));
+        }
       }
     }
-    return new FileSchema(fields, indexes);
   }
 
   /** A column that any file stores keeps its type, to which the directory's text is cast. */
-  private void addDirectoryColumns(ReadOptions options) {
+  private void addDirectoryColumns(
+      DirectoryColumns inferred, Set<Location> emptyFiles, ReadOptions options) {
     Set<String> storedNames =
         getColumns().stream()
             .map(column -> SqlTypes.foldName(column.name()))
             .collect(Collectors.toSet());
     Predicate<String> isStored = column -> storedNames.contains(SqlTypes.foldName(column));
     DirectoryColumns directories =
-        new DirectoryColumns(
-            files.stream().map(file -> file.file().location()).toList(),
-            isStored.or(options.isTextDirectory()));
+        inferred.inferColumns(emptyFiles, isStored.or(options.isTextDirectory()));
     Map<String, Column> inputColumns = new HashMap<>();
     for (Column column : directories.getColumns()) {
       inputColumns.put(column.name(), schema.addColumn(column));
@@ -279,7 +236,7 @@ public final class ParquetSource implements InputSource {
     if (index == null) {
       if (text != null
           && !isNull(column, text)
-          && CsvConversions.mayLoseInformation(text, column.type())) {
+          && DirectoryValue.mayLoseInformation(text, column.type())) {
         schema.addProblem(
             column.name(),
             "has type %s in other files, which cannot hold the value '%s' in the path of %s"
@@ -403,6 +360,11 @@ public final class ParquetSource implements InputSource {
             column ->
                 files.stream().allMatch(file -> file.file().partitionValues().containsKey(column)))
         .toList();
+  }
+
+  @Override
+  public int countExcludedFiles() {
+    return excludedFileCount;
   }
 
   @Override

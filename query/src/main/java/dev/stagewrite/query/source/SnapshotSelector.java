@@ -13,11 +13,19 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSelector {
   private SnapshotSelector() {}
 
+  /** Without a {@code version}, returns the current snapshot, which is null in an empty table. */
+  static @Nullable Snapshot findSnapshot(
+      String inputName, TableMetadata metadata, @Nullable String version) {
+    return version == null
+        ? metadata.currentSnapshot()
+        : selectSnapshot(inputName, metadata, version);
+  }
+
   /**
    * {@code version} is a version number, which is a sequence number, a snapshot id, a tag or a
    * branch.
    */
-  static Snapshot selectSnapshot(String inputName, TableMetadata metadata, String version) {
+  private static Snapshot selectSnapshot(String inputName, TableMetadata metadata, String version) {
     SnapshotRef reference = metadata.ref(version);
     List<Snapshot> snapshots =
         metadata.snapshots().stream()

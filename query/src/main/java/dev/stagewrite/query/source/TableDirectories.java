@@ -188,7 +188,8 @@ final class TableDirectories {
             root.resolve("_temporary"),
             path -> path.contains("/task_") && path.contains("/" + partitionPath + "/"));
     if (stagedFile.isPresent()) {
-      throw UncommittedWrites.createUnfinishedException(name, stagedFile.get());
+      throw StagewriteException.ofInvalidInput(
+          "%s", UncommittedWrites.describeUnfinishedWrite(name, stagedFile.get()));
     }
   }
 

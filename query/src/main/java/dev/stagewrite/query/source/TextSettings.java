@@ -24,8 +24,11 @@ public record TextSettings(
     Map<String, List<String>> csvOptions, Map<String, List<String>> jsonOptions, String timeZone) {
   public static final TextSettings DEFAULT = new TextSettings(Map.of(), Map.of(), "UTC");
 
-  /** Returns the settings with which {@code job} read the input {@code name}. */
-  static TextSettings readSettings(Job job, String name) {
+  /**
+   * Returns the settings with which {@code job} read the input {@code storedName}, for its alias
+   * {@code name}.
+   */
+  static TextSettings readSettings(Job job, String storedName, String name) {
     Map<String, String> options = job.getPlan().options();
     Function<String, Map<String, List<String>>> decoder =
         key ->
@@ -33,7 +36,7 @@ public record TextSettings(
                 name,
                 List.of(
                     Json.decodeValue(
-                        options.getOrDefault(key + " " + name, "[]").getBytes(UTF_8),
+                        options.getOrDefault(key + " " + storedName, "[]").getBytes(UTF_8),
                         String[].class)));
     return new TextSettings(
         decoder.apply("csv-option"),

@@ -83,6 +83,11 @@ public final class TruncatedSource implements InputSource {
   }
 
   @Override
+  public int countExcludedFiles() {
+    return source.countExcludedFiles();
+  }
+
+  @Override
   public long sumSizeBytes() {
     return source.sumSizeBytes();
   }

@@ -9,10 +9,14 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,7 +31,7 @@ final class UncommittedWrites {
       List.of(
           Pattern.compile("((?:[^/]*/)*)([^._/][^/]*)\\._COPYING_"),
           Pattern.compile(
-              "((?:[^/]*/)*)\\.([^._/][^/]*\\.(?:parquet|csv|tsv)(?:\\.gz)?)\\.[A-Za-z0-9]{6}"));
+              "((?:[^/]*/)*)\\.([^._/][^/]*\\.(?:parquet|csv|tsv|jsonl|ndjson)(?:\\.gz|\\.zst)?)\\.[A-Za-z0-9]{6}"));
 
   private static final Pattern TRANSACTION_FILE_PATTERN =
       Pattern.compile("(?<directory>(?:.*/)?)[^/]*-tid-(?<id>[0-9]+)-[^/]*");
@@ -36,7 +40,9 @@ final class UncommittedWrites {
   private final String name;
   private final Location prefix;
   private final Map<String, ObjectInfo> objectsByPath;
+  private final Set<String> unfinishedPaths = new HashSet<>();
   private final List<String> commitMarkerPaths = new ArrayList<>();
+  private final Queue<FileListing.Problem> problems = new ConcurrentLinkedQueue<>();
 
   /**
    * {@code objectsByPath} has all objects of the input {@code name} by their path below {@code
@@ -57,14 +63,15 @@ final class UncommittedWrites {
     if (staging.matches()
         && (staging.group("task") != null
             || !objectsByPath.containsKey(staging.group("output") + "_SUCCESS"))) {
-      throw createUnfinishedException(name, prefix.resolve(path));
+      // The write can add rows to any directory below its output, not only to that of this file.
+      addUnfinishedWrite(staging.group("output") + "_SUCCESS", path);
     }
     for (Pattern pattern : TRANSFER_PATTERNS) {
       Matcher transfer = pattern.matcher(path);
       String finalPath = transfer.matches() ? transfer.group(1) + transfer.group(2) : path;
       if (!objectsByPath.containsKey(finalPath)
           && !InputListing.HIDDEN_PATTERN.matcher(finalPath).find()) {
-        throw createUnfinishedException(name, prefix.resolve(path));
+        addUnfinishedWrite(path, path);
       }
     }
     if (COMMIT_MARKER_PATTERN.matcher(path).matches()) {
@@ -72,8 +79,22 @@ final class UncommittedWrites {
     }
   }
 
-  static StagewriteException createUnfinishedException(String name, Location stagedFile) {
-    return StagewriteException.ofInvalidInput(
+  /** Returns what the checks have found, ordered by location. */
+  List<FileListing.Problem> listProblems() {
+    return problems.stream().sorted(Comparator.comparing(FileListing.Problem::location)).toList();
+  }
+
+  private void addUnfinishedWrite(String problemPath, String stagedPath) {
+    if (unfinishedPaths.add(problemPath)) {
+      problems.add(
+          new FileListing.Problem(
+              prefix.resolve(problemPath),
+              describeUnfinishedWrite(name, prefix.resolve(stagedPath))));
+    }
+  }
+
+  static String describeUnfinishedWrite(String name, Location stagedFile) {
+    return String.format(
         "Input '%s' is the output of a write that is running or has failed, so it may lack rows: %s is not committed. Let the write finish, or run it again. If the other files are complete, delete the temporary files or name the files to read",
         name, stagedFile);
   }
@@ -86,7 +107,7 @@ final class UncommittedWrites {
     if (file.matches()
         && objectsByPath.containsKey(file.group("directory") + "_started_" + file.group("id"))
         && !objectsByPath.containsKey(file.group("directory") + "_committed_" + file.group("id"))) {
-      throw createDeadFileException(path, "never committed");
+      addDeadFile(path, "never committed");
     }
   }
 
@@ -110,7 +131,7 @@ final class UncommittedWrites {
           && !addedPaths.contains(path)
           && objectsByPath.containsKey(
               file.group("directory") + "_committed_" + file.group("id"))) {
-        throw createDeadFileException(path, "never committed");
+        addDeadFile(path, "never committed");
       }
     }
   }
@@ -120,21 +141,35 @@ final class UncommittedWrites {
     try {
       marker = Json.MAPPER.readTree(store.readObject(prefix.resolve(path)));
     } catch (IOException e) {
-      throw StagewriteException.ofInvalidInput(
-          "Input '%s' has the commit marker %s, which is not JSON", name, prefix.resolve(path));
+      problems.add(
+          new FileListing.Problem(
+              prefix.resolve(path),
+              "Input '%s' has the commit marker %s, which is not JSON"
+                  .formatted(name, prefix.resolve(path))));
+      return;
+    } catch (StagewriteException e) {
+      if (FileSources.isOutage(e)) {
+        throw e;
+      }
+      problems.add(
+          new FileListing.Problem(prefix.resolve(path), StagewriteException.describeFailure(e)));
+      return;
     }
     String directory = path.substring(0, path.lastIndexOf('/') + 1);
     marker.path("added").forEach(file -> addedPaths.add(directory + file.asText()));
     for (JsonNode file : marker.path("removed")) {
       if (objectsByPath.containsKey(directory + file.asText())) {
-        throw createDeadFileException(directory + file.asText(), "replaced");
+        addDeadFile(directory + file.asText(), "replaced");
       }
     }
   }
 
-  private StagewriteException createDeadFileException(String path, String state) {
-    return StagewriteException.ofInvalidInput(
-        "Input '%s' has the file %s, which Databricks %s. Run VACUUM on the directory, or name the files that its _committed_ markers list",
-        name, prefix.resolve(path), state);
+  private void addDeadFile(String path, String state) {
+    problems.add(
+        new FileListing.Problem(
+            prefix.resolve(path),
+            String.format(
+                "Input '%s' has the file %s, which Databricks %s. Run VACUUM on the directory, or name the files that its _committed_ markers list",
+                name, prefix.resolve(path), state)));
   }
 }

@@ -134,12 +134,8 @@ class ConvertedValuePruningTest extends IcebergTestBase {
         writeValue(1, "8::BIGINT"), DataFiles.builder(table.spec()).withPartitionPath("x_trunc=0"));
     exportTable();
     InputSource source =
-        fixture
-            .resolver
-            .openInputs(
-                Map.of("t", List.of(Location.of(fixture.root.resolve(METADATA_FILE)))),
-                Map.of("t", "1"))
-            .get("t");
+        fixture.resolver.openInput(
+            "t", List.of(Location.of(fixture.root.resolve(METADATA_FILE))), "1");
     assertThat(
             fixture.readRows(source.pinInput(List.of(InputFixture.createFilter("x", "GE", "5")))))
         .containsExactly("7");

@@ -87,6 +87,25 @@ class DataFrameFileTest extends InputTestBase {
     assertInvalid(() -> fixture.readRows("in"), "has other values", "status=sent");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "9007199254740992; 5::DOUBLE; 9007199254740992.0|5.0",
+        "NULL::DOUBLE; 'Oslo'; NULL|Oslo",
+        "DATE '2027-01-05'; NULL::DOUBLE; 2027-01-05|NULL",
+        "NULL::DOUBLE; ['a']; NULL|[a]",
+        "NULL::DOUBLE; NULL::VARCHAR; NULL|NULL"
+      })
+  void mergesTypesIfStatisticsShowThatNoValueIsLost(String first, String second, String expected)
+      throws IOException {
+    fixture.writeParquet("in/0.parquet", "SELECT " + first + " AS v");
+    fixture.writeParquet("in/1.parquet", "SELECT " + second + " AS v");
+
+    assertThat(String.join("|", fixture.readRows("in"))).isEqualTo(expected);
+  }
+
   /** Returns the metadata of a schema with the column {@code v}. */
   private static Map<String, String> encodeArrowSchema(
       byte typeId, ToIntFunction<FlatBufferBuilder> createType) {

@@ -42,7 +42,8 @@ class DeniedTableMarkerTest {
 
   @Test
   void readsPrefixIfEverythingElseIsDenied() {
-    assertThat(locateInput((operation, location) -> isOutsideInput(location)).files()).hasSize(1);
+    assertThat(locateInput((operation, location) -> isOutsideInput(location)).listing().files())
+        .hasSize(1);
   }
 
   /** An open bug: the test states the right result, and expects that to fail. */
@@ -58,7 +59,7 @@ class DeniedTableMarkerTest {
 
   private void assertMarkerCausesRefusal(
       String marker, String format, BiPredicate<Operation, Location> isDenied) {
-    assertThat(locateInput(isDenied).files()).hasSize(1);
+    assertThat(locateInput(isDenied).listing().files()).hasSize(1);
     fixture.table.writeFile(TestTable.LOCATION.resolve(marker), new byte[1]);
     assertFailure(() -> locateInput(isDenied), ErrorCode.INVALID_INPUT, "inside the " + format);
   }

@@ -245,10 +245,7 @@ class IcebergInputTest extends IcebergTestBase {
         version ->
             fixture
                 .resolver
-                .openInputs(
-                    Map.of("t", List.of(Location.of(fixture.root.resolve(METADATA_FILE)))),
-                    Map.of("t", version))
-                .get("t")
+                .openInput("t", List.of(Location.of(fixture.root.resolve(METADATA_FILE))), version)
                 .pinInput(List.of());
     assertThat(Stream.of("1", String.valueOf(firstId), "closed", "audit", "main").map(pinVersion))
         .map(input -> input.columns().get(0).name() + " " + fixture.readRows(input).size())

@@ -60,7 +60,7 @@ class InputEvidenceTest extends InputTestBase {
 
   @Test
   void refusesDataFilesOfTableWhoseMetadataIsDenied() {
-    assertThat(locateInput("data/part-0.parquet", "data").files()).hasSize(1);
+    assertThat(locateInput("data/part-0.parquet", "data").listing().files()).hasSize(1);
     assertInvalid(
         () ->
             locateInput("data/00000-0-3f2504e0-4f89-41d3-9a0c-0305e82c3301-00001.parquet", "data"),

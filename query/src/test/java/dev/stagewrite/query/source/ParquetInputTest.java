@@ -53,7 +53,7 @@ class ParquetInputTest extends InputTestBase {
     fixture.writeParquet("in/_temporary/zip=9/6.parquet", "SELECT 6 AS id");
     fixture.writeFile("in/_SUCCESS", new byte[3]);
     fixture.writeFile("in/zip=7/.2.parquet.crc", new byte[3]);
-    fixture.writeFile("in/zip=7/000001_0", new byte[0]);
+    fixture.writeFile("in/zip=7_$folder$", new byte[0]);
     InputSource source = fixture.openInput("in");
     PinnedInput input = source.pinInput(List.of());
     assertThat(source.getPartitionColumns()).containsExactly("zip", "_kind");
@@ -124,7 +124,7 @@ class ParquetInputTest extends InputTestBase {
 
   @Test
   void refusesTypesThatCannotBeMergedWithoutLoss() throws IOException {
-    fixture.writeParquet("in/1.parquet", "SELECT 1::BIGINT AS id");
+    fixture.writeParquet("in/1.parquet", "SELECT 9007199254740993 AS id");
     for (String value : List.of("'1'", "1::DOUBLE", "[1]", "0.5::DECIMAL(38,30)")) {
       fixture.writeParquet("in/2.parquet", "SELECT " + value + " AS id");
       assertInvalid(() -> fixture.readRows("in"), "'id'", "BIGINT", "1.parquet", "2.parquet");
@@ -156,8 +156,8 @@ class ParquetInputTest extends InputTestBase {
                 getClass().getClassLoader(),
                 new Class<?>[] {ObjectStore.class},
                 (proxy, method, arguments) ->
-                    method.getName().equals("getListingStaleness")
-                        ? Duration.ofHours(1)
+                    method.getName().equals("findListingStaleness")
+                        ? Optional.of(Duration.ofHours(1))
                         : method.invoke(fixture.environment.store(), arguments));
     Sleeper sleeper =
         duration ->
