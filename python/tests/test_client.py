@@ -178,11 +178,14 @@ def test_interrupted_job_continues_until_aborted(cluster, client, table, caplog)
     assert client.get_history(table) == []
 
 
-def test_follows_job_across_failover(cluster, client, table):
+def find_active_pid(cluster):
     nodes = cluster.control_nodes("status")
-    (active_pid,) = (
-        node["pid"] for node in nodes if node["health"].get("role") == "active"
-    )
+    (pid,) = (node["pid"] for node in nodes if node["health"].get("role") == "active")
+    return pid
+
+
+def test_follows_job_across_failover(cluster, client, table):
+    active_pid = find_active_pid(cluster)
     try:
         with cluster.pause_worker():
             client.submit_job(
@@ -194,51 +197,6 @@ def test_follows_job_across_failover(cluster, client, table):
     finally:
         cluster.start_nodes()
     assert cluster.read_rows(table) == [[1]]
-
-
-@pytest.mark.parametrize(
-    "visible_phase",
-    [
-        "RUNNING",
-        pytest.param(
-            "PLANNING",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="It equals a submission that a failover lost during planning",
-            ),
-        ),
-    ],
-)
-def test_does_not_resend_job_of_dropped_table(
-    cluster, client, table, monkeypatch, visible_phase
-):
-    other_client = cluster.create_client()
-    other_client.run_job(Query(table=table, sql="SELECT 1 AS id"), "base")
-    call_job_operation = client._call_job_operation
-    with cluster.pause_worker(), monkeypatch.context() as patch:
-        # The phase in the response to submit depends on the duration of planning.
-        patch.setattr(
-            client,
-            "_call_job_operation",
-            lambda *arguments: call_job_operation(*arguments).model_copy(
-                update={"phase": visible_phase}
-            ),
-        )
-        client.submit_job(Query(table=table, sql="SELECT 2 AS id"), "job")
-        wait_until(lambda: other_client.get_progress(table, "job").phase == "RUNNING")
-        other_client.abort_job(table, "job")
-    cluster.run_command("drop", "--table", table, "--yes")
-    nodes = cluster.control_nodes("status")
-    (active_pid,) = (
-        node["pid"] for node in nodes if node["health"].get("role") == "active"
-    )
-    os.kill(active_pid, signal.SIGKILL)
-    try:
-        assert client.get_progress(table, "job").phase == "NOT_RUNNING"
-    finally:
-        cluster.start_nodes()
-    assert client.get_history(table) == []
 
 
 def test_progress_does_not_resend_superseded_submission(cluster, client, table):
@@ -256,10 +214,7 @@ def test_progress_does_not_resend_superseded_submission(cluster, client, table):
         cluster.create_client().follow_job(table, "job")
     client.run_job(Query(table=source, sql="SELECT 1 AS id"), "valid")
     client.run_job(query, "job", should_commit=False, should_restart=True)
-    nodes = cluster.control_nodes("status")
-    (active_pid,) = (
-        node["pid"] for node in nodes if node["health"].get("role") == "active"
-    )
+    active_pid = find_active_pid(cluster)
     os.kill(active_pid, signal.SIGKILL)
     try:
         assert client.get_progress(table, "job").phase in ("STAGED", "NOT_RUNNING")
@@ -268,46 +223,27 @@ def test_progress_does_not_resend_superseded_submission(cluster, client, table):
     assert client.get_history(table) == []
 
 
-@pytest.mark.parametrize("method_name", ["run_job", "submit_job"])
-@pytest.mark.parametrize(
-    ("error_type", "is_superseded"),
-    [(stagewrite.OutcomeUnknownError, True), (stagewrite.InvalidInputError, False)],
-)
-def test_submission_supersedes_earlier_one_unless_refused(
-    cluster, client, table, monkeypatch, method_name, error_type, is_superseded
-):
-    requests = []
-
-    def fail_request(_operation, request, _job_id):
-        requests.append(request)
-        raise error_type("injected failure")
-
-    query = Query(table=table, sql="SELECT 1 AS id")
+def test_does_not_resend_job_of_dropped_table(cluster, client, table):
+    other_client = cluster.create_client()
     with cluster.pause_worker():
-        client.submit_job(query, "job")
-    monkeypatch.setattr(client, "_call_job_operation", fail_request)
-    with pytest.raises(error_type):
-        getattr(client, method_name)(query, "job", should_restart=True)
-    with pytest.raises(error_type):
-        client.get_progress(table, "job")
-    assert ("submissionId" not in requests[-1]) == is_superseded
+        query = Query(table=table, sql="SELECT 1 AS id")
+        assert client.submit_job(query, "job").phase == "RUNNING"
+    other_client.follow_job(table, "job")
+    other_client.get_profile(table, "job")
+    cluster.run_command("drop", "--table", table, "--yes")
+    os.kill(find_active_pid(cluster), signal.SIGKILL)
+    try:
+        assert client.get_progress(table, "job").phase == "NOT_RUNNING"
+        with pytest.raises(stagewrite.OutcomeUnknownError, match="dropped"):
+            client.follow_job(table, "job")
+    finally:
+        cluster.start_nodes()
+    assert client.list_job_ids(table) == []
 
 
 @pytest.mark.parametrize("method_name", ["run_job", "submit_job"])
-def test_refusal_by_planner_keeps_earlier_submission(
-    cluster, client, table, method_name
-):
-    query = Query(table=table, sql="SELECT 1 AS id", checks=["FROM t"])
-    with cluster.pause_worker():
-        assert not client.submit_job(query, "job").has_ended
-    with pytest.raises(stagewrite.StagewriteError, match="check"):
-        cluster.create_client().follow_job(table, "job")
-
-    def submit_other_query():
-        getattr(client, method_name)(Query(table=table, sql="SELECT 2 AS id"), "job")
-        client.follow_job(table, "job")
-
+def test_raises_refusal_of_own_submission(client, table, method_name):
+    result = client.run_job(Query(table=table, sql="SELECT 1 AS id"), "job").result
     with pytest.raises(stagewrite.InvalidInputError, match="other options"):
-        submit_other_query()
-    with pytest.raises(stagewrite.VerificationMismatchError):
-        client.follow_job(table, "job")
+        getattr(client, method_name)(Query(table=table, sql="SELECT 2 AS id"), "job")
+    assert client.follow_job(table, "job").result == result

@@ -100,6 +100,7 @@ def test_submits_job_again_that_failover_lost(start_server, caplog):
     server = start_server(
         create_progress("PLANNING"),
         UNAVAILABLE,
+        create_progress("RUNNING"),
         create_progress(
             "NOT_RUNNING", failure={"code": "INVALID_INPUT", "message": ""}
         ),
@@ -110,7 +111,11 @@ def test_submits_job_again_that_failover_lost(start_server, caplog):
     client.submit_job(QUERY, "job")
 
     assert client.follow_job(QUERY.table, "job").phase == "COMMITTED"
-    assert server.requests[3] == server.requests[0]
+    assert server.requests[:3] == [server.requests[0]] * 3
+    assert json.loads(server.requests[4][1]) == {
+        **json.loads(server.requests[0][1]),
+        "isResumeOnly": True,
+    }
     assert caplog.text.count("a file was added") == 1
 
 

@@ -101,13 +101,6 @@ class Transport:
                 except urllib3.exceptions.HTTPError as error:
                     errors[endpoint] = error
                     continue
-                if response.status == HTTPStatus.NOT_FOUND:
-                    # A standby of an earlier release does not forward this API version.
-                    errors[endpoint] = InvalidInputError(
-                        "404 Not Found, so it is no coordinator of release 0.3.0 or "
-                        "later. Upgrade the coordinators before their clients"
-                    )
-                    continue
                 self._has_reached_coordinator = True
                 if response.status >= HTTPStatus.BAD_GATEWAY:
                     errors[endpoint] = _decode_error(endpoint, response)
@@ -179,8 +172,6 @@ class Transport:
                     "No coordinator has a trusted certificate; "
                     f"check tls_ca or STAGEWRITE_TLS_CA ({causes})"
                 )
-            if all(isinstance(error, InvalidInputError) for error in errors.values()):
-                raise InvalidInputError(causes)
         if elapsed_seconds < timeout_seconds:
             return
         message = f"No coordinator is available ({causes})"

@@ -1,17 +1,17 @@
 """The client of a cluster's HTTP API."""
 
+import itertools
 import logging
 import os
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing
-from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any
 
 from stagewrite._progress import ProgressReporter
 from stagewrite._transport import Transport
-from stagewrite.errors import InvalidInputError, StagewriteError, create_error
+from stagewrite.errors import StagewriteError, create_error
 from stagewrite.query import Query
 from stagewrite.responses import (
     JobComparison,
@@ -26,19 +26,8 @@ from stagewrite.responses import (
 _LOGGER = logging.getLogger("stagewrite")
 _PLANNING_TIMEOUT_SECONDS = 1800
 
-
-@dataclass
-class _Submission:
-    """The body of a `submit`, and whether a response has shown its job to be stored."""
-
-    body: Mapping[str, Any]
-    is_stored: bool = False
-    superseded_submission: "_Submission | None" = None
-
-    @property
-    def job_key(self) -> tuple[str, str]:
-        query = self.body["query"]
-        return query["table"], query["jobId"]
+_Submission = Mapping[str, Any]
+"""The body of the operation `submit`."""
 
 
 class Client:
@@ -86,11 +75,16 @@ class Client:
     ) -> JobProgress:
         """Submit a job and follow it, as `submit_job` and `follow_job` do."""
         submission = _create_submission(query, job_id, should_commit, should_restart)
+        self._unfinished_submissions.pop((query.table, job_id), None)
         # Another thread may submit the same job, so this call polls its own submission.
-        return self._await_end(
+        progresses = itertools.chain(
+            self._submit_until_stored(submission),
+            self._poll_repeatedly(query.table, job_id, submission),
+        )
+        return _await_end(
             query.table,
-            _check_success(self._start_submission(submission)),
-            lambda: self._poll_submission(submission),
+            job_id,
+            progresses,
             show_progress,
             on_progress,
         )
@@ -103,7 +97,7 @@ class Client:
         should_commit: bool = True,
         should_restart: bool = False,
     ) -> JobProgress:
-        """Open, resume or attach to a job, and return without waiting for its end.
+        """Open, resume or attach to a job, and return once it is stored.
 
         Raises the job's error if it has already failed.
 
@@ -113,7 +107,8 @@ class Client:
             should_restart: Whether an open job is planned again on the current inputs.
         """
         submission = _create_submission(query, job_id, should_commit, should_restart)
-        progress = self._start_submission(submission)
+        self._unfinished_submissions.pop((query.table, job_id), None)
+        *_, progress = self._submit_until_stored(submission)
         if not progress.has_ended:
             self._unfinished_submissions[query.table, job_id] = submission
         return _check_success(progress)
@@ -134,23 +129,16 @@ class Client:
             on_progress: Receives each progress, about four times a second.
         """
         submission = self._unfinished_submissions.get((table, job_id))
-        return self._await_end(
-            table,
-            self._poll_job(table, job_id, submission),
-            lambda: self._poll_job(table, job_id, submission),
-            show_progress,
-            on_progress,
-        )
+        progresses = self._poll_repeatedly(table, job_id, submission)
+        return _await_end(table, job_id, progresses, show_progress, on_progress)
 
     def get_progress(self, table: str, job_id: str) -> JobProgress:
         """Return a job's progress, after waiting up to 250 ms for the job to end.
 
-        After `submit_job`, it describes that submission until it has reported its end,
-        and sends it again if a failover has lost it. A later `submit_job`, `run_job` or
-        `abort_job` of the job supersedes that submission.
+        It never starts or resumes a job.
         """
-        submission = self._unfinished_submissions.get((table, job_id))
-        return self._poll_job(table, job_id, submission)
+        key = {"table": table, "jobId": job_id}
+        return self._call_job_operation("progress", key, job_id)
 
     def abort_job(self, table: str, job_id: str) -> JobProgress:
         """Abort a job, and return its outcome: it has a `result` if it had committed."""
@@ -195,124 +183,91 @@ class Client:
             processing_timeout_seconds=_PLANNING_TIMEOUT_SECONDS,
         ).reads_table
 
-    def _poll_job(
+    def _submit_until_stored(self, submission: _Submission) -> Iterator[JobProgress]:
+        """Repeat `submit` during planning, when a failover would lose the job."""
+        while True:
+            progress = self._send_submission(submission)
+            yield progress
+            if progress.phase != "PLANNING":
+                return
+
+    def _poll_repeatedly(
         self, table: str, job_id: str, submission: _Submission | None
-    ) -> JobProgress:
-        if submission is None:
-            key = {"table": table, "jobId": job_id}
-            return self._call_job_operation("progress", key, job_id)
-        progress = self._poll_submission(submission)
-        if (
-            progress.has_ended
-            and self._unfinished_submissions.get((table, job_id)) is submission
-        ):
-            self._unfinished_submissions.pop((table, job_id), None)
-        return progress
-
-    def _start_submission(self, submission: _Submission) -> JobProgress:
-        """Send `submission`. Unless refused, it supersedes its job's earlier one."""
-        submission.superseded_submission = self._unfinished_submissions.pop(
-            submission.job_key, None
-        )
-        try:
-            return self._send_submission(submission)
-        except InvalidInputError:
-            self._restore_superseded_submission(submission)
-            raise
-
-    def _restore_superseded_submission(self, refused: _Submission) -> None:
-        earlier = refused.superseded_submission
-        current = self._unfinished_submissions.get(refused.job_key, refused)
-        if earlier is not None and current is refused:
-            self._unfinished_submissions[refused.job_key] = earlier
-
-    def _record_progress(self, submission: _Submission, progress: JobProgress) -> None:
-        submission.is_stored |= progress.phase in ("RUNNING", "COMMITTING")
-        # After a failover, a refusal does not show that the first request had no effect.
-        if submission.is_stored or progress.stages or progress.phase == "NOT_RUNNING":
-            submission.superseded_submission = None
-        elif (
-            progress.failure is not None
-            and progress.failure.code == InvalidInputError.code
-        ):
-            self._restore_superseded_submission(submission)
+    ) -> Iterator[JobProgress]:
+        """Yield the progress of a stored `submission`, or without one, of the job."""
+        key = (table, job_id)
+        while submission is None:
+            yield self.get_progress(table, job_id)
+        while True:
+            progress = self._poll_submission(submission)
+            if (
+                progress.has_ended
+                and self._unfinished_submissions.get(key) is submission
+            ):
+                self._unfinished_submissions.pop(key, None)
+            yield progress
 
     def _send_submission(self, submission: _Submission) -> JobProgress:
-        job_id = submission.body["query"]["jobId"]
-        progress = self._call_job_operation("submit", submission.body, job_id)
-        self._record_progress(submission, progress)
-        return progress
+        job_id = submission["query"]["jobId"]
+        return self._call_job_operation("submit", submission, job_id)
 
     def _poll_submission(self, submission: _Submission) -> JobProgress:
-        job_id = submission.body["query"]["jobId"]
+        job_id = submission["query"]["jobId"]
         key = {
-            "table": submission.body["query"]["table"],
+            "table": submission["query"]["table"],
             "jobId": job_id,
-            "submissionId": submission.body["submissionId"],
+            "submissionId": submission["submissionId"],
         }
         progress = self._call_job_operation("progress", key, job_id)
-        self._record_progress(submission, progress)
-        if progress.phase == "NOT_RUNNING" and not self._is_job_deleted(submission):
-            progress = self._send_submission(submission)
-        if progress.phase == "STAGED" and submission.body["shouldCommit"]:
+        if progress.phase == "NOT_RUNNING":
+            progress = self._send_submission({**submission, "isResumeOnly": True})
+        if progress.phase == "STAGED" and submission["shouldCommit"]:
             raise StagewriteError(
                 f"Job {job_id!r} has phase=STAGED, but a commit was requested. "
                 "Repeat the submission"
             )
         return progress
 
-    def _is_job_deleted(self, submission: _Submission) -> bool:
-        """Return whether sending `submission` again would recreate a dropped table."""
-        if not submission.is_stored:
-            return False
-        query = submission.body["query"]
-        # No job has these options, so the comparison lists no input.
-        probe = Query(table=query["table"])
-        return self.compare_job(probe, query["jobId"]).status is None
-
     def _call_job_operation(
         self, operation: str, request: Mapping[str, object], job_id: str
     ) -> JobProgress:
         return self._transport.call_operation(operation, request, JobProgress, job_id)
 
-    def _await_end(
-        self,
-        table: str,
-        progress: JobProgress,
-        poll_progress: Callable[[], JobProgress],
-        show_progress: bool | None,
-        on_progress: Callable[[JobProgress], object] | None,
-    ) -> JobProgress:
-        job_id = progress.key.job_id
-        try:
-            with closing(ProgressReporter(job_id, show_progress)) as reporter:
-                while True:
-                    reporter.report_progress(progress)
-                    if on_progress is not None:
-                        on_progress(progress)
-                    if progress.has_ended:
-                        return _check_success(progress)
-                    progress = poll_progress()
-        except KeyboardInterrupt:
-            _LOGGER.warning(
-                "The job continues on the cluster. To end it, call abort_job(%r, %r)",
-                table,
-                job_id,
-            )
-            raise
+
+def _await_end(
+    table: str,
+    job_id: str,
+    progresses: Iterator[JobProgress],
+    show_progress: bool | None,
+    on_progress: Callable[[JobProgress], object] | None,
+) -> JobProgress:
+    try:
+        with closing(ProgressReporter(job_id, show_progress)) as reporter:
+            while True:
+                progress = next(progresses)
+                reporter.report_progress(progress)
+                if on_progress is not None:
+                    on_progress(progress)
+                if progress.has_ended:
+                    return _check_success(progress)
+    except KeyboardInterrupt:
+        _LOGGER.warning(
+            "The job continues on the cluster. To end it, call abort_job(%r, %r)",
+            table,
+            job_id,
+        )
+        raise
 
 
 def _create_submission(
     query: Query, job_id: str, should_commit: bool, should_restart: bool
 ) -> _Submission:
-    return _Submission(
-        {
-            **query.to_submission(job_id),
-            "shouldCommit": should_commit,
-            "shouldRestart": should_restart,
-            "submissionId": uuid.uuid4().hex,
-        }
-    )
+    return {
+        **query.to_submission(job_id),
+        "shouldCommit": should_commit,
+        "shouldRestart": should_restart,
+        "submissionId": uuid.uuid4().hex,
+    }
 
 
 def _check_success(progress: JobProgress) -> JobProgress:

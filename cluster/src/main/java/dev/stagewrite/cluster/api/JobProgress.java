@@ -62,13 +62,6 @@ public record JobProgress(
     NOT_RUNNING
   }
 
-  /** Accepts JSON of release 0.1.0. */
-  public JobProgress {
-    replayCountsByCause = Objects.requireNonNullElse(replayCountsByCause, Map.of());
-    stages = Objects.requireNonNullElse(stages, List.of());
-    warnings = Objects.requireNonNullElse(warnings, List.of());
-  }
-
   /** Returns the progress of a job of which no batch is known. */
   public static JobProgress ofEmpty(JobKey key, Phase phase, @Nullable Failure failure) {
     return ofStaged(key, phase, List.of(), StagedTotals.ZERO, Map.of()).withPhase(phase, failure);

@@ -4,14 +4,14 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.planner.QueryExplanation;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What a client asks of a coordinator, in process or over HTTP. */
 public interface JobService {
   /**
-   * Opens, resumes or attaches to a job, and returns as {@link #awaitProgress} does. Idempotent.
+   * Opens, resumes or attaches to a job, and returns as {@link #awaitProgress} does. Repeat it
+   * while the phase is PLANNING, because a failover loses a job that is not stored yet.
    */
   JobProgress submitJob(JobSubmission submission);
 
@@ -22,7 +22,8 @@ public interface JobService {
 
   /**
    * Returns as {@link #awaitProgress} does, but never with the outcome of another submission. The
-   * phase is NOT_RUNNING if the coordinator does not know this one, which must then be resent.
+   * phase is NOT_RUNNING if the coordinator does not know this one and the job is stored. The
+   * client then sends {@link JobSubmission#toResumeOnly}.
    */
   JobProgress awaitSubmission(SubmissionKey key);
 
@@ -37,17 +38,20 @@ public interface JobService {
    * failure. Each call is a new submission, with a new id.
    */
   default JobProgress runJob(JobSubmission request, Consumer<JobProgress> listener) {
-    // Not a UUID, whose SecureRandom would add to the start-up time of every command.
-    JobSubmission submission =
-        request.withSubmissionId(Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    JobSubmission submission = request.withSubmissionId(JobSubmission.generateSubmissionId());
+    JobProgress first = submitJob(submission);
+    while (first.phase() == JobProgress.Phase.PLANNING) {
+      listener.accept(first);
+      first = submitJob(submission);
+    }
     JobProgress outcome =
         awaitEnd(
-            submitJob(submission),
+            first,
             listener,
             () -> {
               JobProgress progress = awaitSubmission(submission.toSubmissionKey());
               return progress.phase() == JobProgress.Phase.NOT_RUNNING
-                  ? submitJob(submission)
+                  ? submitJob(submission.toResumeOnly())
                   : progress;
             });
     if (submission.shouldCommit() && outcome.result() == null) {

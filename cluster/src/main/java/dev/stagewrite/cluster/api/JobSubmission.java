@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.QueryRequest;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A job to run.
@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param shouldRestart whether an open job with this id gets a new plan
  * @param priority a job with a higher number takes slots first, and preempts others
  * @param submissionId a random text that only the resends of this submission share
+ * @param isResumeOnly whether the client has seen the job stored. The submission then never plans,
+ *     so it neither repeats a restart nor creates a dropped table again
  */
 public record JobSubmission(
     QueryRequest query,
@@ -22,16 +24,19 @@ public record JobSubmission(
     @JsonSetter(nulls = Nulls.AS_EMPTY) boolean shouldRestart,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int priority,
     JobLimits limits,
-    @Nullable String submissionId) {
+    String submissionId,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isResumeOnly) {
   private static final int MAXIMUM_ID_LENGTH = 64;
 
-  /** Refuses a request that lacks its query. */
+  /** Refuses a request that lacks its query or its id. */
   public JobSubmission {
     Objects.requireNonNull(query, "query is missing");
     faults = Objects.requireNonNullElse(faults, InjectedFaults.NONE);
     limits = Objects.requireNonNullElse(limits, JobLimits.NONE);
-    if (submissionId != null
-        && (submissionId.isEmpty() || submissionId.length() > MAXIMUM_ID_LENGTH)) {
+    Objects.requireNonNull(
+        submissionId, "submissionId is missing; expected a new random string for each submission");
+    shouldRestart = shouldRestart && !isResumeOnly;
+    if (submissionId.isEmpty() || submissionId.length() > MAXIMUM_ID_LENGTH) {
       throw StagewriteException.ofInvalidInput(
           "submissionId has length=%d; expected 1 to %d", submissionId.length(), MAXIMUM_ID_LENGTH);
     }
@@ -39,7 +44,7 @@ public record JobSubmission(
 
   /** Creates a submission with the default priority and limits, which resumes an open job. */
   public JobSubmission(QueryRequest query, boolean shouldCommit, InjectedFaults faults) {
-    this(query, shouldCommit, faults, false, 0, JobLimits.NONE, null);
+    this(query, shouldCommit, faults, false, 0, JobLimits.NONE, generateSubmissionId(), false);
   }
 
   /** Creates a submission that commits, with injected replays and zombies. */
@@ -54,24 +59,37 @@ public record JobSubmission(
 
   /** Returns a copy with another {@code shouldRestart}. */
   public JobSubmission withRestart(boolean value) {
-    return new JobSubmission(query, shouldCommit, faults, value, priority, limits, submissionId);
+    return new JobSubmission(
+        query, shouldCommit, faults, value, priority, limits, submissionId, isResumeOnly);
   }
 
   /** Returns a copy with another {@code priority}. */
   public JobSubmission withPriority(int value) {
     return new JobSubmission(
-        query, shouldCommit, faults, shouldRestart, value, limits, submissionId);
+        query, shouldCommit, faults, shouldRestart, value, limits, submissionId, isResumeOnly);
   }
 
   /** Returns a copy with other {@code limits}. */
   public JobSubmission withLimits(JobLimits value) {
     return new JobSubmission(
-        query, shouldCommit, faults, shouldRestart, priority, value, submissionId);
+        query, shouldCommit, faults, shouldRestart, priority, value, submissionId, isResumeOnly);
   }
 
   /** Returns a copy with another {@code submissionId}. */
   public JobSubmission withSubmissionId(String value) {
-    return new JobSubmission(query, shouldCommit, faults, shouldRestart, priority, limits, value);
+    return new JobSubmission(
+        query, shouldCommit, faults, shouldRestart, priority, limits, value, isResumeOnly);
+  }
+
+  /** Returns the resend of a submission whose job has been stored. */
+  public JobSubmission toResumeOnly() {
+    return new JobSubmission(
+        query, shouldCommit, faults, false, priority, limits, submissionId, true);
+  }
+
+  /** Not a UUID, whose SecureRandom would add to the start-up time of every command. */
+  static String generateSubmissionId() {
+    return Long.toHexString(ThreadLocalRandom.current().nextLong());
   }
 
   /** Returns the key with which a client polls this submission. */

@@ -151,14 +151,6 @@ public final class Coordinator
     return callManager(current -> current.awaitSubmission(key));
   }
 
-  /**
-   * Returns as {@link #awaitSubmission} does. A client that sends no {@code submissionId} can learn
-   * of its refusal only here, so that refusal precedes the outcome of the stored job.
-   */
-  public JobProgress awaitProgressOrRefusal(SubmissionKey key) {
-    return callManager(current -> current.awaitProgressOrRefusal(key));
-  }
-
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callManager(current -> current.explainQuery(request));

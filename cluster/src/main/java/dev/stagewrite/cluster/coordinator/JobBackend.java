@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a coordinator needs from the producer of its jobs. Thread-safe. */
 interface JobBackend extends AutoCloseable {
@@ -57,9 +58,14 @@ interface JobBackend extends AutoCloseable {
   /**
    * Plans, resumes or restarts a job for a cluster of {@code slotCount} slots. It may fail once
    * {@code isCancelled} holds.
+   *
+   * @param replacedPlanId the only plan that a restart may replace; null if the job had no state
    */
   QueryJobOpener.Result openJob(
-      JobSubmission submission, int slotCount, BooleanSupplier isCancelled);
+      JobSubmission submission,
+      @Nullable String replacedPlanId,
+      int slotCount,
+      BooleanSupplier isCancelled);
 
   QueryExplanation explainQuery(QueryRequest request, int slotCount);
 

@@ -4,9 +4,11 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +38,9 @@ final class JobCleaner {
   /** The jobs whose cleanup is due, oldest first. */
   private final Set<JobKey> backlog = new LinkedHashSet<>();
 
+  /** The running inspection jobs that this term started for checks. */
+  private final Set<JobKey> checkJobs = new LinkedHashSet<>();
+
   JobCleaner(
       Environment environment,
       TaskRunner tasks,
@@ -53,6 +58,7 @@ final class JobCleaner {
    * so that it does not limit the rate of cleanups.
    */
   synchronized void scheduleCleanup(JobKey key) {
+    checkJobs.remove(key);
     if (!backlog.add(key)) {
       return;
     }
@@ -89,6 +95,15 @@ final class JobCleaner {
     tasks.scheduleOnce(CLEANUP_DELAY, () -> retries.runStep(stalenessWait));
   }
 
+  /** Lists {@code key} in {@link #listCheckJobs} until its cleanup is scheduled. */
+  synchronized void addCheckJob(JobKey key) {
+    checkJobs.add(key);
+  }
+
+  synchronized List<JobKey> listCheckJobs() {
+    return List.copyOf(checkJobs);
+  }
+
   /** Cleans the whole backlog in the calling thread. */
   void cleanBacklog() {
     for (JobKey key : listBacklog(Integer.MAX_VALUE)) {
@@ -110,8 +125,13 @@ final class JobCleaner {
   }
 
   private void collectGarbage(Environment collectorEnvironment, JobKey key) {
-    new GarbageCollector(Table.at(collectorEnvironment, key.table()))
-        .collectJob(key.jobId(), false);
+    Table table = Table.at(collectorEnvironment, key.table());
+    JobStateMachine stateMachine = new JobStateMachine(table, key.jobId());
+    if (key.jobId().startsWith(TableLayout.INSPECTION_JOB_PREFIX)
+        && stateMachine.findState().filter(found -> !found.state().hasEnded()).isPresent()) {
+      stateMachine.abortJob("the check that started it has stopped");
+    }
+    new GarbageCollector(table).collectJob(key.jobId(), false);
     counters.incrementCount(EventCounters.Event.CLEANED_JOBS);
   }
 

@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param optionsHash the digest of the query options, with which a client attaches
  * @param dispatchedCounts the leading batches of each stage that had been assigned, by stage index
  * @param exchangeSizeBytes the exchange data that had been staged
- * @param unfinishedRecoveryCount the consecutive coordinators that stopped while loading the job.
- *     In the lease it can be negative; see {@link #encodeStalledTermCount}
+ * @param unfinishedRecoveryCount the consecutive coordinators that stopped while loading the job
  * @param submissionIds the latest submissions whose clients get this job's outcome
  * @param planId the plan that those submissions were running; null if it is not recorded
  * @param stalledTermCount the consecutive coordinators that stopped soon after they continued the
@@ -52,6 +51,8 @@ record JobEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         int stalledTermCount) {
   JobEntry {
+    // A lease of release 0.3.0 can have a negative count.
+    unfinishedRecoveryCount = Math.max(0, unfinishedRecoveryCount);
     submissionIds = Objects.requireNonNullElse(submissionIds, List.of());
   }
 
@@ -148,23 +149,6 @@ record JobEntry(
         submissionIds,
         planId,
         count);
-  }
-
-  /**
-   * Returns a form that a standby of 0.2.0 accepts: a {@code stalledTermCount} becomes a negative
-   * {@code unfinishedRecoveryCount}, which that release resets, unless the job is being loaded.
-   */
-  JobEntry encodeStalledTermCount() {
-    return withStalledTermCount(0)
-        .withUnfinishedRecoveryCount(
-            unfinishedRecoveryCount > 0 ? unfinishedRecoveryCount : -stalledTermCount);
-  }
-
-  /** Reverses {@link #encodeStalledTermCount}. */
-  JobEntry decodeStalledTermCount() {
-    return unfinishedRecoveryCount < 0
-        ? withStalledTermCount(-unfinishedRecoveryCount).withUnfinishedRecoveryCount(0)
-        : this;
   }
 
   /** Returns false if {@code stored} is the state of another job with this id, as after a drop. */

@@ -163,14 +163,12 @@ final class JobHistory {
     return statuses.values().stream().flatMap(Optional::stream).toList();
   }
 
-  synchronized JobRegistry createRegistry(
-      List<JobEntry> jobs, List<JobKey> uncleanedJobs, List<String> committedSubmissions) {
+  synchronized JobRegistry createRegistry(List<JobEntry> jobs, List<JobKey> uncleanedJobs) {
     return new JobRegistry(
         jobs,
         uncleanedJobs,
         List.copyOf(statuses.keySet()),
-        new LinkedHashMap<>(lastCommitMillisByTable),
-        committedSubmissions);
+        new LinkedHashMap<>(lastCommitMillisByTable));
   }
 
   private static <K, V> void putLast(Map<K, V> map, K key, V value, int sizeLimit) {

@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
 final class JobManager implements JobService {
@@ -120,7 +121,6 @@ final class JobManager implements JobService {
     List<ManagedJob> stalledJobs = new ArrayList<>();
     for (JobEntry entry :
         registry.jobs().stream()
-            .map(JobEntry::decodeStalledTermCount)
             .sorted(Comparator.comparingInt(JobEntry::unfinishedRecoveryCount))
             .toList()) {
       ManagedJob job = new ManagedJob(context, entry, LifecycleState.LOADING);
@@ -138,7 +138,7 @@ final class JobManager implements JobService {
     stalledJobs.sort(Comparator.comparingInt(job -> job.getEntry().stalledTermCount()));
     adoptSequentially(stalledJobs);
     context.history().restoreHistory(registry);
-    submissions.restoreCommits(registry.committedSubmissions());
+
     registry.uncleanedJobs().forEach(context.cleaner()::scheduleCleanup);
   }
 
@@ -147,12 +147,12 @@ final class JobManager implements JobService {
   private void adoptSequentially(List<ManagedJob> stalledJobs) {
     if (!stalledJobs.isEmpty() && !isStopped) {
       ManagedJob job = stalledJobs.get(0);
-      CompletableFuture<Void> suspicionEnd = job.getSuspicionEnd();
-      suspicionEnd.thenRun(() -> adoptSequentially(stalledJobs.subList(1, stalledJobs.size())));
+      CompletableFuture<Void> crashWindowEnd = job.getCrashWindowEnd();
+      crashWindowEnd.thenRun(() -> adoptSequentially(stalledJobs.subList(1, stalledJobs.size())));
       context
           .tasks()
           .scheduleOnce(
-              ManagedJob.SUSPICION_TIMEOUT.plusSeconds(5), () -> suspicionEnd.complete(null));
+              ManagedJob.CRASH_WINDOW.plusSeconds(5), () -> crashWindowEnd.complete(null));
       context.runAsync(job::adoptJob);
     }
   }
@@ -161,7 +161,7 @@ final class JobManager implements JobService {
   public JobProgress submitJob(JobSubmission submission) {
     ManagedJob job = findOrStartJob(submission);
     SubmissionKey key = submission.toSubmissionKey();
-    if (key.submissionId() != null && submissions.findJob(key).isEmpty()) {
+    if (submissions.findJob(key).isEmpty()) {
       // It waits for a job that is being loaded. The next poll makes the client resend it.
       job.awaitProgress(POLL_TIMEOUT);
       return JobProgress.ofEmpty(submission.toKey(), JobProgress.Phase.PLANNING, null);
@@ -242,31 +242,7 @@ final class JobManager implements JobService {
         : submissions
             .findJob(key)
             .map(this::awaitOwnOutcome)
-            .orElseGet(() -> describeUnknownSubmission(key));
-  }
-
-  /** A resend of a submission that has committed would create a dropped table again. */
-  private JobProgress describeUnknownSubmission(SubmissionKey key) {
-    JobKey job = key.toJobKey();
-    return submissions.wasCommitted(key) && outcomes.findState(job).isEmpty()
-        ? JobProgress.ofEmpty(job, JobProgress.Phase.FAILED, OutcomeReader.describeDeletion(job))
-        : OutcomeReader.describeAbsence(job);
-  }
-
-  JobProgress awaitProgressOrRefusal(SubmissionKey key) {
-    ManagedJob job = jobs.get(key.toJobKey());
-    if (key.submissionId() != null || job == null || !submissions.listIds(job).isEmpty()) {
-      return awaitSubmission(key);
-    }
-    if (job.getState() == LifecycleState.OPENING || job.getState() == LifecycleState.REFUSED) {
-      return awaitOwnOutcome(job);
-    }
-    JobProgress progress = awaitSubmission(key);
-    // NOT_RUNNING would make the client create a dropped table again.
-    return progress.phase() == JobProgress.Phase.NOT_RUNNING
-            && job.getState() == LifecycleState.ENDED
-        ? progress.withPhase(JobProgress.Phase.FAILED, OutcomeReader.describeDeletion(job.getKey()))
-        : progress;
+            .orElseGet(() -> outcomes.describeUnknownSubmission(key));
   }
 
   /** Answers a client that submitted {@code job}, or attached to it. */
@@ -325,20 +301,21 @@ final class JobManager implements JobService {
   }
 
   JobRegistry getRegistry() {
-    boolean hasSubmissionIds =
-        !submissions.listCommits().isEmpty()
-            || listJobs().stream()
-                .anyMatch(job -> job.getState().isActive() && !submissions.listIds(job).isEmpty());
+    // No thread of a successor would wait for a check's job, so it is cleaned and not continued.
+    List<JobKey> checkJobs = context.cleaner().listCheckJobs();
     return context
         .history()
         .createRegistry(
             listJobs().stream()
                 .filter(
                     job -> job.getState() != LifecycleState.OPENING && job.getState().isActive())
-                .map(job -> job.createRegistryEntry(submissions.listIds(job), hasSubmissionIds))
+                .filter(job -> !checkJobs.contains(job.getKey()))
+                .map(job -> job.createRegistryEntry(submissions.listIds(job)))
                 .toList(),
-            context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT),
-            submissions.listCommits());
+            Stream.concat(
+                    context.cleaner().listBacklog(REGISTERED_CLEANUP_LIMIT).stream(),
+                    checkJobs.stream())
+                .toList());
   }
 
   List<JobStatus> getJobStatuses() {

@@ -1,10 +1,9 @@
 package dev.stagewrite.cluster.coordinator;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.stagewrite.cluster.api.JobKey;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The work that a coordinator passes to its successor.
@@ -12,28 +11,21 @@ import java.util.Objects;
  * @param uncleanedJobs the latest ended jobs whose cleanup is due
  * @param endedJobs the latest jobs that have a stored profile, oldest first
  * @param lastCommitMillisByTable the tables that this cluster committed to most recently
- * @param committedSubmissions the digests of the latest submissions whose job has committed
  */
+@JsonIgnoreProperties("committedSubmissions") // A lease of release 0.3.0 has it.
 record JobRegistry(
     List<JobEntry> jobs,
     List<JobKey> uncleanedJobs,
     List<JobKey> endedJobs,
-    Map<String, Long> lastCommitMillisByTable,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> committedSubmissions) {
-  static final JobRegistry EMPTY =
-      new JobRegistry(List.of(), List.of(), List.of(), Map.of(), List.of());
-
-  JobRegistry {
-    committedSubmissions = Objects.requireNonNullElse(committedSubmissions, List.of());
-  }
+    Map<String, Long> lastCommitMillisByTable) {
+  static final JobRegistry EMPTY = new JobRegistry(List.of(), List.of(), List.of(), Map.of());
 
   /** Returns the registry of a coordinator that stops in order, which no job has caused. */
   JobRegistry withoutStalledTerms() {
     return new JobRegistry(
-        jobs.stream().map(entry -> entry.decodeStalledTermCount().withStalledTermCount(0)).toList(),
+        jobs.stream().map(entry -> entry.withStalledTermCount(0)).toList(),
         uncleanedJobs,
         endedJobs,
-        lastCommitMillisByTable,
-        committedSubmissions);
+        lastCommitMillisByTable);
   }
 }

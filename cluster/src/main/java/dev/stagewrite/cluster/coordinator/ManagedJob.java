@@ -1,7 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.Failure;
-import dev.stagewrite.cluster.api.InspectionJobs;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
@@ -9,7 +8,6 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
@@ -36,18 +34,25 @@ import org.slf4j.LoggerFactory;
  * outcome. Thread-safe; no request is sent under its monitor.
  */
 final class ManagedJob implements StageTracker.Owner {
-  /** The coordinators that may stop while they load a job, before the next one suspends it. */
+  /**
+   * The coordinators that may stop while they load a job, before the next one suspends it. Loading
+   * takes seconds, so unrelated crashes rarely coincide with it.
+   */
   static final int UNFINISHED_RECOVERY_LIMIT = 3;
 
-  /** As above, for coordinators that stop while they collect a job's records or commit it. */
+  /**
+   * As above, for coordinators that stop while they collect a job's records or commit it. It is
+   * higher, because that takes much longer.
+   */
   static final int STALLED_TERM_LIMIT = 8;
 
   /** A job that sends this coordinator no record for so long is not what stops it later. */
-  static final Duration SUSPICION_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration CRASH_WINDOW = Duration.ofSeconds(30);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ManagedJob.class);
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** Counts only restarts without progress, and exceeds what one series of lost workers causes. */
   private static final int RELOAD_LIMIT = 10;
 
   private final TermContext context;
@@ -65,7 +70,7 @@ final class ManagedJob implements StageTracker.Owner {
   private long maximumStagedBatchCount;
 
   /** Completes once a stop of this coordinator no longer counts against the job. */
-  private final CompletableFuture<Void> suspicionEnd = new CompletableFuture<>();
+  private final CompletableFuture<Void> crashWindowEnd = new CompletableFuture<>();
 
   /** Whether the stored registry may have an entry of this job, or of one that it replaced. */
   private volatile boolean mayBeRegistered;
@@ -90,7 +95,7 @@ final class ManagedJob implements StageTracker.Owner {
     this.mayBeRegistered = state == LifecycleState.LOADING;
     this.startNanos = context.tasks().getNanos();
     if (state != LifecycleState.LOADING) {
-      suspicionEnd.complete(null);
+      crashWindowEnd.complete(null);
     }
   }
 
@@ -211,8 +216,8 @@ final class ManagedJob implements StageTracker.Owner {
     }
   }
 
-  CompletableFuture<Void> getSuspicionEnd() {
-    return suspicionEnd.copy();
+  CompletableFuture<Void> getCrashWindowEnd() {
+    return crashWindowEnd.copy();
   }
 
   private void suspendJob(int coordinatorCount, String activity) {
@@ -293,8 +298,8 @@ final class ManagedJob implements StageTracker.Owner {
     if (current.hasNewRecord()
         || (state == LifecycleState.RUNNING
             && context.tasks().getNanos() - current.getLastReportNanos()
-                > SUSPICION_TIMEOUT.toNanos())) {
-      suspicionEnd.complete(null);
+                > CRASH_WINDOW.toNanos())) {
+      crashWindowEnd.complete(null);
     }
     if (abortIfOverLimit(current)) {
       return;
@@ -378,15 +383,7 @@ final class ManagedJob implements StageTracker.Owner {
         .enableChecks(
             current.job,
             current.committer,
-            new InspectionJobs(
-                context.jobs(),
-                entry.priority(),
-                checkProgress -> {
-                  if (!isUsing(current)) {
-                    throw StagewriteException.of(
-                        ErrorCode.FAILURE, "Job '%s' has stopped", key.jobId());
-                  }
-                }),
+            new CheckJobs(context, entry, () -> !isUsing(current)),
             () -> !isUsing(current));
     Runnable commit =
         () -> {
@@ -505,18 +502,13 @@ final class ManagedJob implements StageTracker.Owner {
     }
     if (!nextState.isActive()) {
       endLatch.countDown();
-      suspicionEnd.complete(null);
+      crashWindowEnd.complete(null);
     }
     return true;
   }
 
   LifecycleState getState() {
     return state;
-  }
-
-  boolean isCommitted() {
-    JobStatus status = finalStatus;
-    return status != null && status.progress().result() != null;
   }
 
   JobKey getKey() {
@@ -527,20 +519,16 @@ final class ManagedJob implements StageTracker.Owner {
     return entry;
   }
 
-  /**
-   * Returns what a successor needs to continue the job. Unless the registry {@code
-   * hasSubmissionIds}, it has no property that a standby of 0.2.0 refuses.
-   */
-  JobEntry createRegistryEntry(List<String> submissionIds, boolean hasSubmissionIds) {
+  /** Returns what a successor needs to continue the job. */
+  JobEntry createRegistryEntry(List<String> submissionIds) {
     StageTracker current = tracker;
     JobEntry updated = current == null ? entry : current.updateEntry(entry);
     String planId = current == null ? updated.planId() : current.job.getPlanId();
-    boolean isSuspect = !suspicionEnd.isDone() && (current == null || !current.hasNewRecord());
-    JobEntry registered =
-        updated
-            .withSubmissions(submissionIds, submissionIds.isEmpty() ? null : planId)
-            .withStalledTermCount(isSuspect ? updated.stalledTermCount() : 0);
-    return hasSubmissionIds ? registered : registered.encodeStalledTermCount();
+    boolean isInCrashWindow =
+        !crashWindowEnd.isDone() && (current == null || !current.hasNewRecord());
+    return updated
+        .withSubmissions(submissionIds, planId)
+        .withStalledTermCount(isInCrashWindow ? updated.stalledTermCount() : 0);
   }
 
   void countZombieWrite() {

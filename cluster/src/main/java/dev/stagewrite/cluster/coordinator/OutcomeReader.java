@@ -4,6 +4,7 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.LoadFailureClassifier;
@@ -43,6 +44,24 @@ record OutcomeReader(Environment environment) {
     return new Failure(
         ErrorCode.FAILURE,
         "The state of job '" + key.jobId() + "' was deleted from " + key.table());
+  }
+
+  /** Asks for a resend only if the job is stored, because a resend only resumes. */
+  JobProgress describeUnknownSubmission(SubmissionKey key) {
+    JobKey job = key.toJobKey();
+    if (findState(job).isPresent()) {
+      return describeAbsence(job);
+    }
+    return JobProgress.ofEmpty(
+        job,
+        JobProgress.Phase.FAILED,
+        Failure.of(
+            StagewriteException.of(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "submissionId=%s is unknown, and table %s has no job '%s'. Either the table was dropped, or a coordinator stopped while it planned the job. A new submission starts the job again",
+                key.submissionId(),
+                job.table(),
+                job.jobId())));
   }
 
   /** Returns the outcome of the stored job, whichever submission it belongs to. */
@@ -136,6 +155,10 @@ record OutcomeReader(Environment environment) {
     return new JobStateMachine(Table.at(environment, key.table()), key.jobId())
         .findState()
         .map(JobStateMachine.Observation::state);
+  }
+
+  @Nullable String findPlanId(JobKey key) {
+    return findState(key).map(JobState::planId).orElse(null);
   }
 
   private Optional<JobProgress> findOutcome(JobProgress known) {

@@ -19,6 +19,7 @@ import dev.stagewrite.query.warmup.WarmUp;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point of a coordinator's child process, which runs a {@link QueryBackend}. */
 final class PlanningProcess {
@@ -35,10 +36,12 @@ final class PlanningProcess {
   }
 
   /** The plan goes to the store, so its size does not matter to the coordinator. */
-  record Open(JobSubmission submission, int slotCount) implements Request {
+  record Open(JobSubmission submission, @Nullable String replacedPlanId, int slotCount)
+      implements Request {
     @Override
     public Opened callBackend(QueryBackend backend, Environment environment) {
-      QueryJobOpener.Result result = backend.openJob(submission, slotCount, () -> false);
+      QueryJobOpener.Result result =
+          backend.openJob(submission, replacedPlanId, slotCount, () -> false);
       Job job = result.opened().job();
       return new Opened(
           result.opened().state(),

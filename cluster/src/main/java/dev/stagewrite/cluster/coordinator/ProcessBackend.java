@@ -25,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,10 +63,13 @@ final class ProcessBackend implements JobBackend {
 
   @Override
   public QueryJobOpener.Result openJob(
-      JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
+      JobSubmission submission,
+      @Nullable String replacedPlanId,
+      int slotCount,
+      BooleanSupplier isCancelled) {
     PlanningProcess.Opened opened =
         sendRequest(
-            new PlanningProcess.Open(submission, slotCount),
+            new PlanningProcess.Open(submission, replacedPlanId, slotCount),
             PlanningProcess.Opened.class,
             isCancelled);
     cache.addRecords(opened.records());

@@ -6,6 +6,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.InspectionCluster;
@@ -16,8 +17,10 @@ import dev.stagewrite.query.planner.QueryExplanation;
 import dev.stagewrite.query.planner.QueryJobOpener;
 import dev.stagewrite.query.planner.QueryPlanner;
 import dev.stagewrite.query.warmup.WarmUp;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Produces jobs from SQL queries. */
 final class QueryBackend implements JobBackend {
@@ -30,24 +33,47 @@ final class QueryBackend implements JobBackend {
 
   @Override
   public QueryJobOpener.Result openJob(
-      JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
+      JobSubmission submission,
+      @Nullable String replacedPlanId,
+      int slotCount,
+      BooleanSupplier isCancelled) {
+    if (submission.isResumeOnly()) {
+      return resumeJob(submission);
+    }
     QueryRequest request = submission.query();
     JobOpener.Planner planner =
         request.inspection() != null
             ? head -> InspectionPlanner.defineJob(environment, request, slotCount)
             : new QueryPlanner(environment, slotCount, planningEngines).startPlanning(request);
-    AtomicBoolean hasPlanned = new AtomicBoolean();
+
     return QueryJobOpener.openJob(
         environment,
         request,
         submission.shouldRestart(),
         head -> {
-          // A restart plans again to replace a rival's plan, which may be that of a successor.
-          if (submission.shouldRestart() && hasPlanned.getAndSet(true)) {
+          // The opener has read the state on which its write is conditional. Plan ids never repeat.
+          if (submission.shouldRestart()
+              && !Objects.equals(
+                  replacedPlanId, new OutcomeReader(environment).findPlanId(submission.toKey()))) {
             throw REPLACED_PLAN_FAILURE.toException();
           }
           return planner.defineJob(head);
         });
+  }
+
+  /** Reports an ended job whatever its inputs are now: the first request has compared them. */
+  private QueryJobOpener.Result resumeJob(JobSubmission submission) {
+    QueryRequest request = submission.query();
+    JobOpener.Planner refusingPlanner =
+        head -> {
+          throw OutcomeReader.describeDeletion(submission.toKey()).toException();
+        };
+    JobOpener.OpenedJob opened =
+        new JobOpener(Table.at(environment, request.table()))
+            .openDerivedJob(request.jobId(), request.toOptions(), refusingPlanner);
+    return opened.state().hasEnded()
+        ? new QueryJobOpener.Result(opened, false, List.of())
+        : QueryJobOpener.openJob(environment, request, false, refusingPlanner);
   }
 
   /** Plans a query without inputs, so that the first job finds an engine and loaded classes. */

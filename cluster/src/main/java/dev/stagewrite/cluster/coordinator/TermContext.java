@@ -44,18 +44,25 @@ record TermContext(
   /** Returns empty if the job has stopped. Only the lease's holder starts or repeats a restart. */
   Optional<QueryJobOpener.Result> planJob(
       JobSubmission submission, int slotCount, BooleanSupplier isStopped) {
-    // The saved registry omits the job, so a successor does not resume the plan that is replaced.
-    while ((!submission.shouldRestart() || saveRegistry.getAsBoolean())
-        && !isStopped.getAsBoolean()) {
+    while (true) {
+      // The renewal of the lease proves that this plan is not that of a successor.
+      String replacedPlanId =
+          submission.shouldRestart()
+              ? new OutcomeReader(environment).findPlanId(submission.toKey())
+              : null;
+      // The saved registry omits the job, so a successor does not resume the plan that is replaced.
+      if ((submission.shouldRestart() && !saveRegistry.getAsBoolean())
+          || isStopped.getAsBoolean()) {
+        return Optional.empty();
+      }
       try {
-        return Optional.of(backend.openJob(submission, slotCount, isStopped));
+        return Optional.of(backend.openJob(submission, replacedPlanId, slotCount, isStopped));
       } catch (StagewriteException e) {
         if (!Failure.of(e).equals(JobBackend.REPLACED_PLAN_FAILURE)) {
           throw e;
         }
       }
     }
-    return Optional.empty();
   }
 
   /**

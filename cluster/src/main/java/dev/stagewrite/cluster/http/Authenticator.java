@@ -20,13 +20,7 @@ final class Authenticator implements Handler<RoutingContext> {
   private static final String BASIC_PREFIX = "Basic ";
   private static final String FULL_TOKEN_KEY = "hasFullToken";
   private static final Set<String> READ_ONLY_OPERATIONS =
-      Set.of(
-          "/api/v1/progress",
-          "/api/v1/profile",
-          "/api/v1/history",
-          "/api/v2/progress",
-          "/api/v2/profile",
-          "/api/v2/history");
+      Set.of("/api/v2/progress", "/api/v2/profile", "/api/v2/history");
 
   private final ServerSettings settings;
 

@@ -120,13 +120,13 @@ public final class CoordinatorClient implements JobService {
       boolean hasTimedOut = false;
       boolean hasStandbyAnswered = false;
       int untrustedCount = 0;
-      boolean isVersionUnknown = false;
+
       int firstIndex = activeIndex;
       for (int offset = 0; offset < access.endpoints().size(); offset++) {
         int index = (firstIndex + offset) % access.endpoints().size();
         URI endpoint = access.endpoints().get(index);
         boolean isConnected = false;
-        boolean wasSentEarlier = mayHaveBeenSent;
+
         try {
           HttpURLConnection connection =
               openConnection(endpoint.resolve("/api/v2/" + operation), timeout, processingTimeout);
@@ -136,19 +136,10 @@ public final class CoordinatorClient implements JobService {
               processingTimeout.isZero()
                   ? exchangeBodies(connection, body)
                   : exchangeWhileResponsive(endpoint, connection, body, timeout);
-          hasReachedCoordinator |= connection.getResponseCode() != HttpURLConnection.HTTP_NOT_FOUND;
+          hasReachedCoordinator = true;
           if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
             activeIndex = index;
             return Json.decodeValue(response, responseType);
-          }
-          if (connection.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
-            // A standby of an earlier release does not forward this version of the API.
-            isVersionUnknown = true;
-            mayHaveBeenSent = wasSentEarlier;
-            errors.add(
-                endpoint
-                    + " answered 404 Not Found, so it is no coordinator of release 0.3.0 or later. Upgrade the coordinators before their clients, and check STAGEWRITE_COORDINATORS");
-            continue;
           }
           if (connection.getResponseCode() < HttpURLConnection.HTTP_BAD_GATEWAY) {
             throw decodeFailure(connection, response);
@@ -172,7 +163,7 @@ public final class CoordinatorClient implements JobService {
               endpoint + ": " + e + (wasClosed ? ClusterAccess.suggestScheme(endpoint) : ""));
         }
       }
-      if ((isVersionUnknown || untrustedCount == access.endpoints().size()) && !mayHaveBeenSent) {
+      if (untrustedCount == access.endpoints().size() && !mayHaveBeenSent) {
         throw new StagewriteException(ErrorCode.INVALID_INPUT, String.join("; ", errors), null);
       }
       Duration retryTimeout =

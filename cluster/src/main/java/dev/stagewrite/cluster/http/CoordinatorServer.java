@@ -14,15 +14,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves a coordinator: the job API, the workers' connections, the REST catalog and the status
  * page.
  */
 public final class CoordinatorServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorServer.class);
   private static final int BODY_LIMIT_BYTES = 64 << 20;
   private static final int MAXIMUM_EVENT_LOOP_COUNT = 4;
   private static final int CLIENT_THREAD_COUNT = 512;
@@ -35,6 +40,7 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private final Coordinator coordinator;
   private final NodeServer server;
+  private final Set<String> refusedHosts = ConcurrentHashMap.newKeySet();
   private final RequestForwarder forwarder;
   private final Executor clientThreads =
       ThreadPools.createBoundedExecutor("stagewrite-client", CLIENT_THREAD_COUNT);
@@ -61,12 +67,8 @@ public final class CoordinatorServer implements AutoCloseable {
         "submit",
         FORWARDED_POLL_TIMEOUT,
         body -> coordinator.submitJob(RequestDecoder.decodeSubmission(body)));
-    addRoute(
-        "/api/v1/progress",
-        FORWARDED_POLL_TIMEOUT,
-        body -> coordinator.awaitProgressOrRefusal(RequestDecoder.decodeSubmissionKey(body)));
-    addRoute(
-        "/api/v2/progress",
+    addOperation(
+        "progress",
         FORWARDED_POLL_TIMEOUT,
         body -> coordinator.awaitSubmission(RequestDecoder.decodeSubmissionKey(body)));
     addOperation(
@@ -97,6 +99,7 @@ public final class CoordinatorServer implements AutoCloseable {
         FORWARDED_STORE_TIMEOUT,
         body -> Map.of("versions", catalog.readHistory(RequestDecoder.decodeTable(body)).join()));
     server.getRouter().get(WebSocketConnections.WORK_PATH).handler(this::acceptWorker);
+    server.getRouter().routeWithRegex("/api/(?!v2/).*").handler(this::refuseOtherVersion);
     new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server.getRouter());
     new StatusRoutes(coordinator, catalog, forwarder).addRoutes(server.getRouter());
     new CoordinatorMetrics(coordinator, server).registerMetrics();
@@ -139,6 +142,17 @@ public final class CoordinatorServer implements AutoCloseable {
     };
   }
 
+  /** Also logs the cause, because a refused worker shows only the status code. */
+  private void refuseOtherVersion(RoutingContext context) {
+    String message =
+        "This coordinator serves only /api/v2. Upgrade each worker to release 0.4.0 or later, and each client to 0.3.0 or later";
+    String host = context.request().remoteAddress().hostAddress();
+    if (refusedHosts.add(host)) {
+      LOGGER.warn("Refused path={} of host={}. {}", context.normalizedPath(), host, message);
+    }
+    NodeServer.sendJson(context, 404, new Failure(ErrorCode.INVALID_INPUT, message));
+  }
+
   private void acceptWorker(RoutingContext context) {
     context
         .request()
@@ -154,15 +168,9 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private void addOperation(
       String name, Duration forwardedTimeout, Function<byte[], Object> operation) {
-    addRoute("/api/v1/" + name, forwardedTimeout, operation);
-    addRoute("/api/v2/" + name, forwardedTimeout, operation);
-  }
-
-  private void addRoute(
-      String path, Duration forwardedTimeout, Function<byte[], Object> operation) {
     server
         .getRouter()
-        .post(path)
+        .post("/api/v2/" + name)
         .handler(BodyHandler.create(false).setBodyLimit(BODY_LIMIT_BYTES))
         .handler(
             context -> {

@@ -14,7 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /** Carries the messages of an endpoint over a WebSocket, as JSON. */
 final class WebSocketConnections {
-  static final String WORK_PATH = "/api/v1/work";
+  /** Workers before release 0.4.0 use another path, and so cannot connect. */
+  static final String WORK_PATH = "/api/v2/work";
+
   static final int MESSAGE_LIMIT_BYTES = 256 << 20;
   private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnections.class);
 

@@ -1,8 +1,6 @@
 package dev.stagewrite.cluster.messages;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.job.JobState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +24,13 @@ public record Assignment(
     boolean mayBeStaged,
     long delayMillis,
     @Nullable String input,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isUrgent,
+    boolean isUrgent,
     @Nullable JobRecords records) {
   /** The state that names the plan, and records that the worker would otherwise read. */
   public record JobRecords(JobState state, List<RecordCache.CachedRecord> records) {}
 
   /** How the attempt runs. */
   public enum Kind {
-    /** A coordinator of release 0.1.0 also sends this as ISOLATED. */
     @JsonAlias("ISOLATED")
     REGULAR,
     /** Writes the lost exchange data of a staged batch again (rule 16). */

@@ -1,12 +1,9 @@
 package dev.stagewrite.cluster.messages;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +23,6 @@ public record WorkerMessage(
     List<Report> reports,
     List<OutputSize> outputSizes,
     boolean isDraining) {
-  /** Accepts JSON without {@code inputSizes} and {@code outputSizes}. */
-  public WorkerMessage {
-    inputSizes = Objects.requireNonNullElse(inputSizes, List.of());
-    outputSizes = Objects.requireNonNullElse(outputSizes, List.of());
-  }
-
   /**
    * The whole state of a worker, from which a coordinator adopts the attempts that its predecessor
    * assigned.
@@ -57,11 +48,6 @@ public record WorkerMessage(
         WorkerVersions versions) {
       this(name, slotCount, pending, uploading, versions, null);
     }
-
-    /** Accepts JSON without {@code versions}. */
-    public Registration {
-      versions = Objects.requireNonNullElse(versions, WorkerVersions.UNREPORTED);
-    }
   }
 
   /** The bytes that an unfinished attempt has written, which count toward its job's size limit. */
@@ -81,7 +67,7 @@ public record WorkerMessage(
       long inputSizeBytes,
       long computeNanos,
       long waitNanos,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) long spilledBytes) {}
+      long spilledBytes) {}
 
   /**
    * The end of an attempt. If {@code fragment} and {@code failure} are both null, the worker gave

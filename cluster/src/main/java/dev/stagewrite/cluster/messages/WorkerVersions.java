@@ -9,7 +9,4 @@ import java.util.Set;
  * @param formatVersions the highest version that it reads of each record type
  * @param engineVersions the DuckDB versions that hash and aggregate as its own does
  */
-public record WorkerVersions(Map<String, Integer> formatVersions, Set<String> engineVersions) {
-  /** The versions of a worker of release 0.1.0, which reports none. */
-  public static final WorkerVersions UNREPORTED = new WorkerVersions(Map.of(), Set.of("v2.0.0"));
-}
+public record WorkerVersions(Map<String, Integer> formatVersions, Set<String> engineVersions) {}

@@ -46,6 +46,7 @@ class ClusterSimulationTest {
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final Map<String, JobProgress> progressByJobId = new TreeMap<>();
   private SimulatedNetwork network;
+  private int submissionCount;
 
   static IntStream listSeeds() {
     // The additional seeds have found stalls.
@@ -110,7 +111,7 @@ class ClusterSimulationTest {
           progress =
               isSubmitted
                   ? coordinator.awaitProgress(submission.toKey())
-                  : coordinator.submitJob(submission);
+                  : coordinator.submitJob(submission.withSubmissionId("poll-" + submissionCount++));
         } catch (StagewriteException e) {
           assertThat(e.getCode()).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
         }
@@ -409,7 +410,7 @@ class ClusterSimulationTest {
   @Test
   void orderlyFailoversSuspendNoJob() {
     startCluster(1, 0);
-    pollJob(createSubmission("job", 0).withSubmissionId("id"), false);
+    pollJob(createSubmission("job", 0), false);
     stopActiveCoordinators(20, true);
     startWorker("worker");
     network.runUntil(() -> countEndedJobs() == 1, TERMINATION_TIMEOUT);
@@ -420,13 +421,10 @@ class ClusterSimulationTest {
   @Test
   void abortsJobAtItsTimeoutWhileItWaitsForIsolatedRecovery() {
     startCluster(1, 0);
-    pollJob(createSubmission("unlimited", 0).withSubmissionId("id"), false);
+    pollJob(createSubmission("unlimited", 0), false);
     network.runUntil(() -> !progressByJobId.isEmpty(), TERMINATION_TIMEOUT);
-    pollJob(
-        createSubmission("limited", 0)
-            .withSubmissionId("id")
-            .withLimits(new JobLimits(50_000L, null)),
-        false);
+    pollJob(createSubmission("limited", 0).withLimits(new JobLimits(50_000L, null)), false);
+
     network.scheduleEvent(
         Duration.ofSeconds(55),
         () ->
@@ -441,24 +439,10 @@ class ClusterSimulationTest {
   }
 
   @Test
-  void countsStalledTermsWithoutNewPropertyUnlessClientsSendSubmissionIds() {
-    startCluster(1, 0);
-    pollJob(createSubmission("job", 0), false);
-    stopActiveCoordinators(3, false);
-
-    assertThat(table.store.readObject(TestTable.LOCATION.resolve("_cluster/lease")))
-        .asString()
-        .contains("\"job\"")
-        .doesNotContain("stalledTermCount");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void suspendsOnlyTheJobThatStopsEveryCoordinatorAfterLoading(boolean hasSubmissionIds) {
+  void suspendsOnlyTheJobThatStopsEveryCoordinatorAfterLoading() {
     startCluster(1, 0);
     for (String jobId : List.of("fatal", "harmless")) {
-      JobSubmission submission = createSubmission(jobId, 0);
-      pollJob(hasSubmissionIds ? submission.withSubmissionId(jobId) : submission, false);
+      pollJob(createSubmission(jobId, 0), false);
     }
     Predicate<Coordinator> runsFatalJob =
         coordinator ->

@@ -72,7 +72,8 @@ class ClusterTest {
     JobSubmission staging = new JobSubmission(submission.query(), false, submission.faults());
     waitUntil(() -> coordinator.submitJob(staging).phase() == JobProgress.Phase.RUNNING);
     coordinator.submitJob(submission);
-    assertThatThrownBy(() -> coordinator.submitJob(staging)).hasMessageContaining("other options");
+    assertThatThrownBy(() -> coordinator.submitJob(staging.withSubmissionId("second")))
+        .hasMessageContaining("other options");
     cluster.startWorker(1);
     assertThat(coordinator.followJob(submission.toKey(), progress -> {}).result().version())
         .isEqualTo(1);

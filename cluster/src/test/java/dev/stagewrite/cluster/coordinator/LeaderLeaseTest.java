@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
+import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
@@ -137,5 +138,26 @@ class LeaderLeaseTest {
       second.lease.pollLease();
     }
     assertThat(readCount).isEqualTo(expectedReadCount);
+  }
+
+  @Test
+  void readsRegistryOfFormatVersion2() {
+    String value =
+        """
+        {"epoch":1,"revision":9,"holderName":"first","timeoutMillis":2500,"registry":{
+         "uncleanedJobs":[],"endedJobs":[],"lastCommitMillisByTable":{},"committedSubmissions":["0a"],
+         "jobs":[{"key":{"table":"s3://warehouse/table","jobId":"job"},"optionsHash":"hash",
+         "shouldCommit":true,"priority":0,"limits":{},"submittedAtMillis":0,"dispatchedCounts":{},
+         "exchangeSizeBytes":0,"unfinishedRecoveryCount":-2,
+         "faults":{"replayFraction":0,"zombieCount":0,"delayFraction":0,"delayMillis":0}}]}}
+        """;
+    String content =
+        "{\"formatVersion\":2,\"crc32c\":%d,\"value\":%s}"
+            .formatted(Digests.computeCrc32c(value.getBytes(UTF_8), 0, value.length()), value);
+
+    assertThat(
+            ClusterRecord.FORMAT.decodeRecord(content.getBytes(UTF_8), "lease").registry().jobs())
+        .extracting(JobEntry::unfinishedRecoveryCount)
+        .containsExactly(0);
   }
 }

@@ -45,6 +45,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Produces random graphs of stages. A batch's value is the sum of all values of its dependencies,
@@ -125,7 +126,10 @@ final class SimulatedBackend implements JobBackend {
 
   @Override
   public QueryJobOpener.Result openJob(
-      JobSubmission submission, int slotCount, BooleanSupplier isCancelled) {
+      JobSubmission submission,
+      @Nullable String replacedPlanId,
+      int slotCount,
+      BooleanSupplier isCancelled) {
 
     JobOpener.Planner planner =
         head -> {

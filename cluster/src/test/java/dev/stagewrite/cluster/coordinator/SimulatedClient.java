@@ -25,6 +25,7 @@ final class SimulatedClient {
   private final Supplier<Optional<Coordinator>> activeCoordinator;
   private Optional<JobState> initialState = Optional.empty();
   private boolean isAbort;
+  private boolean isStored;
 
   SimulatedClient(
       SimulatedNetwork network,
@@ -60,7 +61,8 @@ final class SimulatedClient {
                       isAbort
                           ? coordinator.abortJob(submission.toKey())
                           : shouldSubmit
-                              ? coordinator.submitJob(submission)
+                              ? coordinator.submitJob(
+                                  isStored ? submission.toResumeOnly() : submission)
                               : coordinator.awaitSubmission(submission.toSubmissionKey()));
     } catch (StagewriteException e) {
       if (e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
@@ -69,12 +71,13 @@ final class SimulatedClient {
                 JobProgress.ofEmpty(submission.toKey(), JobProgress.Phase.FAILED, Failure.of(e)));
       }
     }
+    isStored |= progress.filter(found -> found.phase() != JobProgress.Phase.PLANNING).isPresent();
     boolean isUnknown =
         progress.map(found -> found.phase() == JobProgress.Phase.NOT_RUNNING).orElse(shouldSubmit);
     if (!isUnknown && progress.filter(JobProgress::hasEnded).isPresent()) {
       outcome = progress.get();
     } else {
-      network.scheduleEvent(Duration.ofMillis(50), () -> sendRequest(isUnknown));
+      network.scheduleEvent(Duration.ofMillis(50), () -> sendRequest(isUnknown || !isStored));
     }
   }
 

@@ -4,14 +4,11 @@ import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
-import dev.stagewrite.cluster.http.ClusterAccess;
-import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.ErrorCode;
@@ -23,9 +20,6 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.QueryRequest;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -175,9 +169,8 @@ class SubmissionOutcomeTest {
     assertThat(rivalPlanId.get()).isNotNull().isNotEqualTo(readPlanId());
   }
 
-  /** Expected to fail: the planner reads the state after the renewal of the lease. */
   @Test
-  void knownIssuePauseBeforePlanningReplacesPlanOfSuccessor() throws IOException {
+  void pauseBeforePlanningKeepsPlanOfSuccessor() throws IOException {
     JobSubmission submission = JobSubmission.of(createRequest()).withRestart(true);
     stageWithoutCluster(submission.query());
     AtomicReference<String> successorPlanId = new AtomicReference<>();
@@ -187,29 +180,33 @@ class SubmissionOutcomeTest {
         submission, statePath, successorPlanId::set, () -> successorPlanId.get() == null);
 
     assertThat(successorPlanId.get()).isNotNull();
-    assertThatThrownBy(() -> assertThat(readPlanId()).isEqualTo(successorPlanId.get()))
-        .isInstanceOf(AssertionError.class);
+    assertThat(readPlanId()).isEqualTo(successorPlanId.get());
   }
 
   /**
    * Another process restarts the job before the first request of {@code submission} for {@code
-   * path}.
+   * path} after a renewal of the lease.
    */
   private void restartBesideRival(
       JobSubmission submission,
       String path,
       Consumer<String> rivalPlanListener,
       BooleanSupplier isLeaseHeld) {
+    AtomicBoolean hasRenewedLease = new AtomicBoolean();
     AtomicBoolean hasRivalStarted = new AtomicBoolean();
     Environment environment =
         cluster.createEnvironment(
             (operation, location) -> {
-              if (location.uri().contains(path)) {
+              if (hasRenewedLease.get() && location.uri().contains(path)) {
                 synchronized (this) {
                   if (!hasRivalStarted.getAndSet(true)) {
                     try (QueryBackend rival = new QueryBackend(cluster.getEnvironment())) {
                       rivalPlanListener.accept(
-                          rival.openJob(submission, 1, () -> false).opened().state().planId());
+                          rival
+                              .openJob(submission, readPlanId(), 1, () -> false)
+                              .opened()
+                              .state()
+                              .planId());
                     }
                   }
                 }
@@ -219,6 +216,7 @@ class SubmissionOutcomeTest {
     BooleanSupplier leaseRenewal =
         () -> {
           hasRenewalFailed.set(!isLeaseHeld.getAsBoolean());
+          hasRenewedLease.set(true);
           return !hasRenewalFailed.get();
         };
     try (QueryBackend backend = new QueryBackend(environment)) {
@@ -457,9 +455,36 @@ class SubmissionOutcomeTest {
     coordinator.close();
     Coordinator successor = cluster.startCoordinator();
     waitUntil(successor::isActive);
-    // NOT_RUNNING would make the client publish the table again.
     assertThat(successor.awaitSubmission(submission.toSubmissionKey()).phase())
         .isEqualTo(JobProgress.Phase.FAILED);
+    assertThatThrownBy(cluster.startJob(submission.toResumeOnly())::join)
+        .hasMessageContaining("was deleted");
+    assertThat(cluster.countObjects("result", "_states")).isZero();
+  }
+
+  @Test
+  void resendOfRestartKeepsStagedPlan() throws IOException {
+    Coordinator first = startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    JobSubmission submission =
+        new JobSubmission(createRequest(), false, InjectedFaults.NONE).withRestart(true);
+    AtomicReference<String> stagedPlanId = new AtomicReference<>();
+    JobProgress outcome =
+        cluster
+            .createClient()
+            .runJob(
+                submission,
+                progress -> {
+                  if (progress.phase() == JobProgress.Phase.RUNNING && stagedPlanId.get() == null) {
+                    cluster.startWorker(1);
+                    first.followJob(submission.toKey(), unused -> {});
+                    stagedPlanId.set(readPlanId());
+                    first.close();
+                    waitUntil(second::isActive);
+                  }
+                });
+    assertThat(outcome.phase()).isEqualTo(JobProgress.Phase.STAGED);
+    assertThat(readPlanId()).isEqualTo(stagedPlanId.get());
   }
 
   @Test
@@ -495,35 +520,6 @@ class SubmissionOutcomeTest {
               .withWhere("true");
       assertThatThrownBy(cluster.startJob(JobSubmission.of(rewrite))::join)
           .hasMessageContaining("takes no sql");
-    }
-  }
-
-  @Test
-  void refusesCoordinatorOfEarlierRelease() throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    AtomicBoolean isSubmitted = new AtomicBoolean();
-    server.createContext(
-        "/api/v1/",
-        exchange -> {
-          isSubmitted.set(true);
-          exchange.sendResponseHeaders(400, -1);
-        });
-    server.start();
-    try {
-      CoordinatorClient client =
-          new CoordinatorClient(
-              new ClusterAccess(
-                  List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
-                  ClusterFixture.TOKEN,
-                  null));
-      JobSubmission submission = JobSubmission.of(createRequest());
-
-      assertThatThrownBy(() -> client.runJob(submission, progress -> {}))
-          .hasMessageContaining("Upgrade the coordinators");
-      assertThat(isSubmitted).isFalse();
-    } finally {
-      server.stop(0);
     }
   }
 }

@@ -99,10 +99,10 @@ class CoordinatorServerTest {
     "GET,/,200,200",
     "GET,/status.json,200,200",
     "GET,/v1/config,200,200",
-    "POST,/api/v1/submit,401,400",
-    "POST,/api/v1/abort,401,400",
-    "POST,/api/v1/explain,401,400",
-    "POST,/api/v1/profile,400,400",
+    "POST,/api/v2/submit,401,400",
+    "POST,/api/v2/abort,401,400",
+    "POST,/api/v2/explain,401,400",
+    "POST,/api/v2/profile,400,400",
     "GET,/v1/../status.json,200,200",
     "DELETE,/v1/namespaces/default/tables/result,403,403",
     "GET,/history.json?table=ftp://x,400,400"
@@ -373,9 +373,9 @@ class CoordinatorServerTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "POST /api/v1/progress|{}",
-        "POST /api/v1/submit|{\"shouldCommit\":true}",
-        "POST /api/v1/explain|{\"targetFileSizeBytes\":1}",
+        "POST /api/v2/progress|{}",
+        "POST /api/v2/submit|{\"shouldCommit\":true}",
+        "POST /api/v2/explain|{\"targetFileSizeBytes\":1}",
         "POST /v1/%zz|{}",
         "GET /job.json?table=%zz|{}",
         "GET /history.json?table=%|{}"

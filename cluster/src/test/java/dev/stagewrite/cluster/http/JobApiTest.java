@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +57,7 @@ class JobApiTest {
   private JsonNode callOperation(String name, Object body, int expectedStatus) {
     HttpResponse<String> response =
         sendRequest(
-            HttpRequest.newBuilder(cluster.getEndpoints().get(0).resolve("/api/v1/" + name))
+            HttpRequest.newBuilder(cluster.getEndpoints().get(0).resolve("/api/v2/" + name))
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encodeValue(body))),
             ClusterFixture.TOKEN);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
@@ -89,7 +90,8 @@ class JobApiTest {
     cluster.startWorker(2);
     String sql = "SELECT customer AS id, count(*) AS row_count FROM events GROUP BY customer";
 
-    callOperation("submit", Map.of("query", createQuery(sql)), 200);
+    callOperation(
+        "submit", Map.of("submissionId", UUID.randomUUID(), "query", createQuery(sql)), 200);
     waitUntil(
         () -> callOperation("progress", getKey(), 200).path("phase").asText().equals("COMMITTED"));
     assertThat(
@@ -120,7 +122,10 @@ class JobApiTest {
     Map<String, Object> query =
         createQuery("SELECT customer AS id, count(*) AS row_count FROM events GROUP BY customer");
     for (boolean shouldCommit : List.of(false, true)) {
-      callOperation("submit", Map.of("query", query, "shouldCommit", shouldCommit), 200);
+      callOperation(
+          "submit",
+          Map.of("submissionId", UUID.randomUUID(), "query", query, "shouldCommit", shouldCommit),
+          200);
       cluster.createClient().followJob(getKey(), progress -> {});
     }
 
@@ -140,7 +145,7 @@ class JobApiTest {
     Map<String, Object> query = createQuery("FROM events");
     for (String jobId : List.of("base", "job")) {
       query.put("jobId", jobId);
-      callOperation("submit", Map.of("query", query), 200);
+      callOperation("submit", Map.of("submissionId", UUID.randomUUID(), "query", query), 200);
       cluster.createClient().followJob(new JobKey(getKey().table(), jobId), progress -> {});
     }
 
@@ -153,7 +158,10 @@ class JobApiTest {
   @Test
   void abortsRunningJob() {
     cluster.startCoordinator();
-    callOperation("submit", Map.of("query", createQuery("FROM events")), 200);
+    callOperation(
+        "submit",
+        Map.of("submissionId", UUID.randomUUID(), "query", createQuery("FROM events")),
+        200);
     waitUntil(
         () -> callOperation("progress", getKey(), 200).path("phase").asText().equals("RUNNING"));
 
@@ -169,7 +177,10 @@ class JobApiTest {
     Map<String, Object> query = createQuery("FROM events");
     query.put("partition_by", List.of("customer"));
 
-    assertThat(callOperation("submit", Map.of("query", query), 400).path("message").asText())
+    assertThat(
+            callOperation("submit", Map.of("submissionId", UUID.randomUUID(), "query", query), 400)
+                .path("message")
+                .asText())
         .contains("partition_by");
   }
 
@@ -189,7 +200,12 @@ class JobApiTest {
                       Map.of("jobId", "job", "table", getKey().table(), "sql", "SELECT 1 AS id"));
               query.put(name, value);
               assertThat(
-                      callOperation("submit", Map.of("query", query), 400).path("message").asText())
+                      callOperation(
+                              "submit",
+                              Map.of("submissionId", UUID.randomUUID(), "query", query),
+                              400)
+                          .path("message")
+                          .asText())
                   .containsIgnoringCase(name);
             });
   }
@@ -240,5 +256,29 @@ class JobApiTest {
 
     assertThat(cluster.createClient().awaitProgress(getKey()).phase())
         .isEqualTo(JobProgress.Phase.NOT_RUNNING);
+  }
+
+  @Test
+  void refusesSubmissionWithoutId() {
+    cluster.startCoordinator();
+
+    assertThat(
+            callOperation("submit", Map.of("query", createQuery("FROM events")), 400)
+                .path("message")
+                .asText())
+        .contains("submissionId is missing");
+  }
+
+  @Test
+  void refusesWorkerOfEarlierRelease() {
+    cluster.startCoordinator();
+
+    HttpResponse<String> response =
+        sendRequest(
+            HttpRequest.newBuilder(cluster.getEndpoints().get(0).resolve("/api/v1/work")),
+            ClusterFixture.TOKEN);
+
+    assertThat(response.statusCode()).isEqualTo(404);
+    assertThat(response.body()).contains("Upgrade each worker");
   }
 }

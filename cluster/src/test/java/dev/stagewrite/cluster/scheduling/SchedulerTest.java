@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ class SchedulerTest extends SchedulerFixture {
 
   @Test
   void assignsNothingToWorkerWithOtherVersions() {
-    FakeWorker outdated = new FakeWorker(4, WorkerVersions.UNREPORTED);
+    FakeWorker outdated = new FakeWorker(4, new WorkerVersions(Map.of(), Set.of()));
     JobSchedule job = addJob(2);
     assertThat(scheduler.lacksCompatibleWorker(job)).isTrue();
 

@@ -158,7 +158,7 @@ final class SimulatedWorkers {
           new WorkerMessage(
               EPOCH,
               new WorkerMessage.Registration(
-                  "worker-" + workers.size(), 1, List.of(), List.of(), WorkerVersions.UNREPORTED),
+                  "worker-" + workers.size(), 1, List.of(), List.of(), SchedulerFixture.VERSIONS),
               List.of(),
               List.of(),
               List.of(),
