@@ -27,6 +27,7 @@ with DAG(
         task_id="append_shipments",
         table=f"{WAREHOUSE}/ledger",
         mode="append",
+        job_id="shipments-{{ ds }}",
         sql="SELECT $day::DATE AS day, shipment_id, customer, charge FROM shipments",
         inputs={"shipments": WAREHOUSE + "/incoming/{{ ds }}"},
         parameters={"day": "{{ ds }}"},

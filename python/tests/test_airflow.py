@@ -15,7 +15,6 @@ import urllib3
 
 from local_cluster import BASE_VARIABLES, PROJECT_DIRECTORY, run_program, wait_until
 from stagewrite import Query
-from stagewrite.scheduling import TaskAttempt
 
 CRASHING_DAG = """
 import os, signal
@@ -32,7 +31,8 @@ class CrashingOperator(StagewriteOperator):
 with DAG("crashing", default_args={"retries": 1, "retry_delay": 0}):
     for mode in ("append", "overwrite"):
         CrashingOperator(task_id=mode, conn_id="stagewrite", mode=mode, sql="rows.sql",
-                         table="{{ var.value.warehouse }}/" + mode)
+                         table="{{ var.value.warehouse }}/" + mode,
+                         job_id="day-{{ ds }}" if mode == "append" else None)
 """
 
 NESTED_DAG = """
@@ -44,7 +44,7 @@ def load(item):
     context = get_current_context()
     table = context["var"]["value"].get("warehouse") + "/items"
     return StagewriteOperator(task_id="inner", conn_id="stagewrite", mode="append", table=table,
-                              sql=f"SELECT {item} AS id").execute(context)
+                              sql=f"SELECT {item} AS id", job_id=f"item-{item}").execute(context)
 
 with DAG("nested"):
     load(0)
@@ -72,22 +72,22 @@ from airflow.sdk import DAG, get_current_context, task
 from stagewrite.airflow import StagewriteOperator
 
 @task(retries=1, retry_delay=0)
-def load(mode, item_count):
+def load(mode, job_ids):
     context = get_current_context()
     table = context["var"]["value"].get("warehouse") + "/" + mode
-    for item in range(item_count):
+    for item, job_id in enumerate(job_ids):
         pathlib.Path(table.removeprefix("file://") + ".csv").write_text(f"id\\n{item}\\n")
         query = {"sql": "FROM staged", "inputs": {"staged": table + ".csv"}} if mode == "append" else {"sql": "SELECT 1 AS id"}
-        StagewriteOperator(task_id=f"write_{item}_{context['ti'].try_number}", conn_id="stagewrite", mode=mode, table=table, **query).execute(context)
+        StagewriteOperator(task_id=f"write_{item}_{context['ti'].try_number}", conn_id="stagewrite", mode=mode, table=table, job_id=job_id, **query).execute(context)
     if context["ti"].try_number == 1:
         raise RuntimeError("try_number=1 fails after its commits")
 
 with DAG("nested_appends"):
-    load("append", 3)
-with DAG("nested_append"):
-    load("append", 1)
+    load("append", ["a", "b", "c"])
+with DAG("missing_job_id"):
+    load("append", [None])
 with DAG("nested_overwrite"):
-    load("overwrite", 1)
+    load("overwrite", [None])
 """
 
 # The JSON file beside it stands for edits of the DAG.
@@ -104,13 +104,15 @@ with DAG("edited"):
 
     table = "{{ var.value.warehouse }}/"
     common = {"conn_id": "stagewrite", "mode": "append"}
-    StagewriteOperator(task_id=settings["name"], table=table + "single", sql="SELECT 1 AS id", **common)
+    StagewriteOperator(task_id=settings["name"], table=table + "single", sql="SELECT 1 AS id", job_id="{{ ts }}", **common)
     StagewriteOperator(task_id="overwrite", table=table + "overwritten", sql="SELECT 1 AS id", conn_id="stagewrite")
     StagewriteOperator.partial(
-        task_id="mapped", table=table + "mapped", sql=settings["sql"], **common
+        task_id="mapped", table=table + "mapped", sql=settings["sql"],
+        job_id="{{ ds }}-{{ task.parameters.item }}", **common
     ).expand(parameters=list_items())
     StagewriteOperator.partial(
-        task_id="indexed", table=table + "indexed", sql="SELECT {{ params.id }} AS id", **common
+        task_id="indexed", table=table + "indexed", sql="SELECT {{ params.id }} AS id",
+        job_id="{{ ds }}-{{ params.id }}", **common
     ).expand(params=[{"id": 1}, {"id": 2}])
 """
 INITIAL_SETTINGS = {
@@ -316,13 +318,13 @@ def test_task_marked_failed_publishes_nothing(airflow, cluster, client, tmp_path
     assert client.get_history(table) == []
 
 
-def test_retry_after_crash_publishes_nothing(airflow, cluster, client, tmp_path):
+def test_retry_after_crash_repeats_no_row(airflow, cluster, client, tmp_path):
     run = DagRun(airflow, "crashing", "2025-01-09", tmp_path)
 
     assert run.await_tasks() == {"append": ("success", 2), "overwrite": ("success", 2)}
-    for mode in ("append", "overwrite"):
-        assert run.get_result(mode)["is_already_committed"]
-        assert len(client.get_history(f"file://{tmp_path}/{mode}")) == 1
+    for mode, version_count in (("append", 1), ("overwrite", 2)):
+        assert run.get_result(mode)["is_already_committed"] == (mode == "append")
+        assert len(client.get_history(f"file://{tmp_path}/{mode}")) == version_count
         assert cluster.read_rows(tmp_path / mode) == [["2025-01-09"]]
 
 
@@ -341,50 +343,13 @@ def test_operators_on_thread_pool(airflow, cluster, tmp_path):
         assert cluster.read_rows(tmp_path / f"table{index}") == [[index]]
 
 
-def test_refuses_second_append_of_one_task(airflow, cluster, tmp_path):
-    run = DagRun(airflow, "nested_appends", "2025-01-13", tmp_path)
-
-    assert run.await_tasks() == {"load": ("failed", 1)}
-    assert "second write to its own task" in run.read_log("load", 1)
-    assert cluster.read_rows(tmp_path / "append") == [[0]]
-
-
-def test_job_id_omits_task_id_of_nested_operator(airflow, cluster, client, tmp_path):
-    run = DagRun(airflow, "nested_append", "2025-01-16", tmp_path)
-
-    assert run.await_tasks() == {"load": ("success", 2)}
-    assert cluster.read_rows(tmp_path / "append") == [[0]]
-    attempt = TaskAttempt(["nested_append", "load", "2025-01-16"], 0, False)
-    assert client.list_job_ids(f"file://{tmp_path}/append") == [
-        attempt.format_job_id(0)
-    ]
-
-
-def test_nested_overwrite_uses_retries_of_its_task(airflow, client, tmp_path):
-    run = DagRun(airflow, "nested_overwrite", "2025-01-14", tmp_path)
-
-    assert run.await_tasks() == {"load": ("success", 2)}
-    assert len(client.get_history(f"file://{tmp_path}/overwrite")) == 1
-
-
-def test_nested_append_finds_job_of_enclosing_task(airflow, cluster, client, tmp_path):
-    # Release 0.2.0 omitted the operator's task id.
-    job_id = TaskAttempt(["nested", "load", "2025-01-15"], 0, False).format_job_id(0)
-    query = Query(table=f"file://{tmp_path}/items", sql="SELECT 0 AS id", mode="append")
-    client.run_job(query, job_id)
-    run = DagRun(airflow, "nested", "2025-01-15", tmp_path)
-
-    assert {state for state, _ in run.await_tasks().values()} == {"success"}
-    assert sorted(cluster.read_rows(tmp_path / "items")) == [[0], [1], [2]]
-
-
 def test_clear_after_edits_and_recreated_run(airflow, cluster, client, tmp_path):
     run = DagRun(airflow, "edited", "2025-01-11", tmp_path)
     assert {state for state, _ in run.await_tasks().values()} == {"success"}
     settings = {
         "name": "renamed",
         "items": ["a", "b"],
-        "sql": "SELECT upper($item) AS item, '{{ ds }}' AS day",
+        "sql": INITIAL_SETTINGS["sql"],
     }
     (airflow.home_directory / "dags/edited.json").write_text(json.dumps(settings))
     run_program("airflow", "dags", "reserialize", variables=airflow.variables)
@@ -392,12 +357,49 @@ def test_clear_after_edits_and_recreated_run(airflow, cluster, client, tmp_path)
     run.clear_tasks(run_on_latest_version=True)
 
     assert run.await_tasks()["renamed"] == ("success", 1)
+    assert airflow.call_api("GET", run.path)["state"] == "success"
     assert cluster.read_rows(tmp_path / "single") == [[1]]
-    assert cluster.read_rows(tmp_path / "mapped") == [["b", "2025-01-11"]]
-    assert "would count twice" in run.read_log("mapped/map_index=1", 1)
+    assert cluster.read_rows(tmp_path / "mapped") == [
+        ["a", "2025-01-11"],
+        ["b", "2025-01-11"],
+    ]
     assert cluster.read_rows(tmp_path / "indexed") == [[1], [2]]
     assert len(client.get_history(f"file://{tmp_path}/overwritten")) == 2
 
     airflow.call_api("DELETE", run.path)
     DagRun(airflow, "edited", "2025-01-11", tmp_path).await_tasks()
     assert len(client.get_history(f"file://{tmp_path}/overwritten")) == 3
+    assert len(client.get_history(f"file://{tmp_path}/mapped")) == 2
+
+
+def test_retried_task_appends_each_item_once(airflow, cluster, tmp_path):
+    run = DagRun(airflow, "nested_appends", "2025-01-13", tmp_path)
+
+    assert run.await_tasks() == {"load": ("success", 2)}
+    assert cluster.read_rows(tmp_path / "append") == [[0], [1], [2]]
+
+
+def test_append_without_job_id_fails_without_retry(airflow, client, tmp_path):
+    run = DagRun(airflow, "missing_job_id", "2025-01-16", tmp_path)
+
+    assert run.await_tasks() == {"load": ("failed", 1)}
+    assert "job_id is missing" in run.read_log("load", 1)
+    assert client.get_history(f"file://{tmp_path}/append") == []
+
+
+def test_nested_overwrite_publishes_in_each_try(airflow, client, tmp_path):
+    run = DagRun(airflow, "nested_overwrite", "2025-01-14", tmp_path)
+
+    assert run.await_tasks() == {"load": ("success", 2)}
+    assert len(client.get_history(f"file://{tmp_path}/overwrite")) == 2
+
+
+def test_refuses_task_that_earlier_release_published(
+    airflow, cluster, client, tmp_path
+):
+    query = Query(table=f"file://{tmp_path}/items", sql="SELECT 0 AS id", mode="append")
+    client.run_job(query, "nested-load-2025-01-15.bb99def6af172d0e.0")
+    run = DagRun(airflow, "nested", "2025-01-15", tmp_path)
+
+    assert run.await_tasks() == {"load": ("failed", 1), "mapped": ("success", 1)}
+    assert sorted(cluster.read_rows(tmp_path / "items")) == [[0], [1], [2]]

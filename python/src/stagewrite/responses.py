@@ -88,8 +88,6 @@ class JobComparison(_Response):
     status: Literal["OPEN", "COMMITTING", "COMMITTED", "ABORTED"] | None = None
     has_same_options: bool
     has_same_inputs: bool
-    different_options: list[str] | None = None
-    has_modified_input_file: bool = False
 
 
 class JobList(_Response):
