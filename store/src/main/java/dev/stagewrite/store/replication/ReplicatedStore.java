@@ -48,14 +48,19 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node of a store whose keys are hashed over Raft groups. A store of one node has one group
  * with one replica.
  */
 public final class ReplicatedStore implements KeyValueStore {
+  /** The replicas are closed first, so a connection that stays open can change no state. */
+  private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
   /** A direct read holds two chunks, so the small ones take at most a sixteenth of {@code -Xmx}. */
   private static final long HEAP_BYTES_PER_DIRECT_READ = 16L << 20;
@@ -301,7 +306,12 @@ public final class ReplicatedStore implements KeyValueStore {
   public void close() {
     localGroups.values().forEach(LocalGroup::close);
     contexts.forEach(context -> vertx.undeploy(context.deploymentID()));
-    raftVertx.close().await();
+    try {
+      raftVertx.close().await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      LoggerFactory.getLogger(ReplicatedStore.class)
+          .warn("the peer connections did not close within {} s", CLOSE_TIMEOUT_SECONDS);
+    }
     writeQueue.close();
     try {
       directory.close();
