@@ -4,6 +4,9 @@ import dev.stagewrite.query.syntax.Over;
 import dev.stagewrite.query.syntax.TextSpan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * An expression with its type, in which macros are expanded and every cast is explicit.
@@ -13,6 +16,9 @@ import java.util.List;
 public record BoundExpression(
     Form form, BoundType type, List<BoundExpression> operands, String alias, TextSpan span)
     implements BoundNode {
+  /** Rules test every expression of a plan with a few constant patterns. */
+  private static final Map<String, Pattern> NAME_PATTERNS = new ConcurrentHashMap<>();
+
   /** What an expression computes from its operands. */
   public sealed interface Form {
     /** Returns the unqualified name of the function; empty if the expression is not a call. */
@@ -29,9 +35,7 @@ public record BoundExpression(
   /** The column {@code index} of an operator's input, or a parameter of a lambda. */
   public record Reference(int index) implements Form {}
 
-  /**
-   * A constant. {@code text} is empty for NULL and for a value that is not a number or a string.
-   */
+  /** A constant. {@code text} is empty for NULL, and {@code [a, b]} for a nested value. */
   public record Constant(boolean isNull, String text) implements Form {}
 
   /** A constant interval other than NULL. */
@@ -89,7 +93,11 @@ public record BoundExpression(
 
   /** Returns whether this calls a function whose name matches the regular expression. */
   public boolean isCall(String namePattern) {
-    return !form.name().isEmpty() && form.name().matches(namePattern);
+    return !form.name().isEmpty()
+        && NAME_PATTERNS
+            .computeIfAbsent(namePattern, Pattern::compile)
+            .matcher(form.name())
+            .matches();
   }
 
   public boolean isCast() {

@@ -3,6 +3,7 @@ package dev.stagewrite.query.analysis;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Compound;
 import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.Call;
 import dev.stagewrite.query.syntax.SqlExpression.Lambda;
@@ -21,6 +22,9 @@ import java.util.stream.Collectors;
  * have none: a folded constant, the body of a lambda, or a part of an unused CTE.
  */
 public final class BoundForms {
+  /** The scope of the sort keys of a set operation, which repeat the select items of a branch. */
+  private static final int COMPOUND_SCOPE = -1;
+
   private final AnalysisContext context;
   private final Map<TextSpan, List<BoundExpression>> formsBySpan = new HashMap<>();
   private final Map<Object, Map<SqlExpression, List<Occurrence>>> occurrencesByKind =
@@ -99,7 +103,10 @@ public final class BoundForms {
   /** Returns {@code expression} and the same expressions in its innermost query. */
   public List<SqlExpression> listCopies(SqlExpression expression) {
     return listOccurrences(expression).stream()
-        .filter(occurrence -> occurrence.scopeIndex() == getScopeIndex(expression))
+        .filter(
+            occurrence ->
+                occurrence.scopeIndex() == getScopeIndex(expression)
+                    || occurrence.scopeIndex() == COMPOUND_SCOPE)
         .map(Occurrence::expression)
         .filter(copy -> Expressions.isSameExpression(copy, expression))
         .toList();
@@ -164,7 +171,8 @@ public final class BoundForms {
       List<Query> scopes = context.findNodes(Query.class);
       for (int index = 0; index < scopes.size(); index++) {
         for (SqlExpression member : scopes.get(index).findOwnNodes(SqlExpression.class)) {
-          scopeIndexes.put(member, index);
+          scopeIndexes.put(
+              member, scopes.get(index).body() instanceof Compound ? COMPOUND_SCOPE : index);
         }
       }
     }

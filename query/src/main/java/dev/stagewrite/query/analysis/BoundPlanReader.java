@@ -244,7 +244,18 @@ final class BoundPlanReader {
                     fields.readLong("months", 0),
                     fields.readLong("days", 0),
                     fields.readLong("micros", 0)))
-        : new Constant(isNull, value.asText());
+        : new Constant(isNull, formatValue(value));
+  }
+
+  private static String formatValue(JsonNode value) {
+    return value.has("children")
+        ? value
+            .path("children")
+            .valueStream()
+            .map(child -> formatValue(child.path("value")))
+            .toList()
+            .toString()
+        : value.asText();
   }
 
   private static Form readFunction(JsonObject node, String kind, List<BoundExpression> operands) {

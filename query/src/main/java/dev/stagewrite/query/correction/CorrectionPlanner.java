@@ -286,9 +286,7 @@ public final class CorrectionPlanner {
         QueryRequest.of(
                 request.jobId(),
                 request.table(),
-                // The planner applies the guards, and a second pass would multiply their rewrites.
-                "SELECT 1 AS is_match FROM %s t WHERE (%s\n)"
-                    .formatted(BASE, requireNonNull(request.where())),
+                "SELECT 1 AS is_match FROM %s t WHERE %s".formatted(BASE, condition.sql()),
                 Map.of())
             .withTimeZone(request.timeZone());
     List<ScanSource> scans =

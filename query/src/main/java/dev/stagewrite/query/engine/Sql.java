@@ -1,5 +1,6 @@
 package dev.stagewrite.query.engine;
 
+import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -31,6 +32,20 @@ public final class Sql {
   /** Returns a query for the rows of {@code sql}, which DuckDB refuses unless it is one SELECT. */
   public static String formatSubquery(String sql) {
     return "FROM query(" + quoteLiteral(sql) + ")";
+  }
+
+  /**
+   * Returns an expression with the value of a column of {@code read_parquet}. The reader applies a
+   * filter on a field of an extracted inner struct to another field, so it must not extract.
+   */
+  public static String guardParquetColumn(String expression, SqlType type) {
+    boolean hasInnerStruct =
+        type.getKind() == SqlType.Kind.STRUCT
+            && type.getChildren().stream()
+                .anyMatch(field -> field.type().getKind() == SqlType.Kind.STRUCT);
+    return hasInnerStruct
+        ? "CASE WHEN " + expression + " IS NOT NULL THEN " + expression + " END"
+        : expression;
   }
 
   /** Returns a statement that creates or replaces the view {@code name} of {@code querySql}. */

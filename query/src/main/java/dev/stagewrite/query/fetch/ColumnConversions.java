@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.parquet.BitmapColumn;
 import dev.stagewrite.query.parquet.FieldNode;
 import dev.stagewrite.query.parquet.FileSelection;
@@ -114,7 +113,7 @@ final class ColumnConversions {
       selectList.add(
           (unconvertedNames.contains(name)
                   ? ""
-                  : EngineGuards.guardParquetColumn(formatValue(name), column.getValue()) + " AS ")
+                  : Sql.guardParquetColumn(formatValue(name), column.getValue()) + " AS ")
               + Sql.quoteIdentifier(name));
     }
     return "SELECT "

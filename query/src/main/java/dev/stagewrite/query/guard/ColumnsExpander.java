@@ -1,48 +1,51 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.listNodes;
-import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundType;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.Modifier.DistinctOn;
+import dev.stagewrite.query.syntax.Modifier.OrderBy;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.SqlNode;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands an expression over COLUMNS of several types into one expression for each column, if a
- * guard would rewrite it for one of those types.
+ * rule would rewrite it for one of those types.
  */
-final class ColumnsExpander {
+public final class ColumnsExpander {
   private static final String MARKER_FIELD = "stagewrite_columns_marker";
-  private static final Pattern COLUMNS_PATTERN = Pattern.compile("(?i)\\bCOLUMNS\\b");
   private static final Pattern ALIAS_ESCAPE_PATTERN = Pattern.compile("\\\\([\\d\\\\])");
 
-  private final Engine engine;
-  private final Map<String, List<Column>> inputs;
-  private final TreeEditor trees;
-  private final ObjectNode query;
-  private final Set<JsonNode> guardedNodes;
+  private final AnalysisContext context;
+  private final QueryEditor editor;
+  private final Set<SqlExpression> guardedNodes;
 
-  private ColumnsExpander(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    this.engine = engine;
-    this.inputs = inputs;
-    trees = new TreeEditor(engine);
-    query = trees.parseQuery(sql);
+  private ColumnsExpander(AnalysisContext context) {
+    this.context = context;
+    editor = new QueryEditor(context);
     guardedNodes =
-        new BoundPlan(engine, sql, inputs)
+        context
+            .getBoundForms()
             .matchExpressions(
-                query,
                 bound ->
                     TypedGuards.mayBeDefective(bound)
                         || JsonKeyGuard.mayMisreadKey(bound)
@@ -50,138 +53,154 @@ final class ColumnsExpander {
             .keySet();
   }
 
-  /** Returns {@code sql} itself if it has no such expression. */
-  static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    if (!COLUMNS_PATTERN.matcher(sql).find()) {
-      return sql;
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    if (!context.hasNode(Star.class, Star::isColumns)) {
+      return context;
     }
-    ColumnsExpander expander = new ColumnsExpander(engine, sql, inputs);
-    JsonNode original = expander.query.deepCopy();
-    listNodes(expander.query).forEach(expander::expandClauses);
-    return expander.query.equals(original)
-        ? sql
-        : expander.trees.formatQuery(expander.query) + "\n";
+    ColumnsExpander expander = new ColumnsExpander(context);
+    return expander.editor.rewriteNodes(SqlNode.class, expander::expandClauses);
   }
 
-  private void expandClauses(ObjectNode node) {
-    for (String clause : List.of("select_list", "orders", "distinct_on_targets")) {
-      boolean isClause =
-          TreeEditor.isQuery(node) || node.path("type").asText().endsWith("_MODIFIER");
-      if (isClause && node.get(clause) instanceof ArrayNode items) {
-        List<JsonNode> expandedItems =
-            items.valueStream().flatMap(item -> expandItem(item).stream()).toList();
-        items.removeAll().addAll(expandedItems);
-      }
+  private SqlNode expandClauses(SqlNode original, SqlNode node) {
+    // The expressions are expanded in the order of the children, in which select items are first.
+    Iterator<SqlNode> originals = original.listChildren().iterator();
+    Function<SqlExpression, Stream<SqlExpression>> expander =
+        key -> expandItem(originals.next(), new Item(key)).stream().map(Item::expression);
+    SqlNode result = node;
+    if (node instanceof OrderBy order) {
+      result =
+          new OrderBy(
+              order.keys().stream()
+                  .flatMap(key -> expander.apply(key.expression()).map(key::withExpression))
+                  .toList());
+    } else if (node instanceof DistinctOn distinct) {
+      result = new DistinctOn(distinct.keys().stream().flatMap(expander).toList());
+    } else if (node instanceof Select select) {
+      result =
+          select
+              .withItems(
+                  select.items().stream()
+                      .flatMap(item -> expandItem(originals.next(), item).stream())
+                      .toList())
+              .withWhere(expandCondition(((Select) original).where(), select.where()));
     }
-    if (node.hasNonNull("where_clause")) {
-      node.set(
-          "where_clause",
-          expandItem(node.get("where_clause")).stream()
-              .reduce((left, right) -> trees.createExpression("$1 AND $2", left, right))
-              .orElseThrow());
-    }
+    return result.equals(node) ? node : result;
   }
 
-  private List<JsonNode> expandItem(JsonNode item) {
-    if (listOwnNodes(item).stream()
+  private @Nullable SqlExpression expandCondition(
+      @Nullable SqlExpression original, @Nullable SqlExpression condition) {
+    if (original == null || condition == null) {
+      return null;
+    }
+    List<SqlExpression> terms = Item.listExpressions(expandItem(original, new Item(condition)));
+    return terms.size() == 1 ? terms.get(0) : new Operation(OperationType.CONJUNCTION_AND, terms);
+  }
+
+  private List<Item> expandItem(SqlNode original, Item item) {
+    if (original.findOwnNodes(SqlExpression.class).stream()
         .noneMatch(node -> guardedNodes.contains(node) && !listStars(node).isEmpty())) {
       return List.of(item);
     }
-    ObjectNode star = listStars(item).get(0);
-    List<JsonNode> columns = bindColumns(star);
-    if (columns.stream().map(column -> column.path("second")).distinct().count() == 1
-        && !(isUnnamed(item)
-            && star.path("replace_list").valueStream().anyMatch(ColumnsExpander::isComputed))) {
+    Star star = listStars(original).get(0);
+    List<BoundType.Field> columns = bindColumns(star);
+    if (columns.stream().map(BoundType.Field::type).distinct().count() == 1
+        && !(item.alias().isEmpty()
+            && star.replacements().stream().anyMatch(ColumnsExpander::isComputed))) {
       return List.of(item);
     }
-    List<String> names = columns.stream().map(column -> column.path("first").asText()).toList();
+    List<String> names = columns.stream().map(BoundType.Field::name).toList();
     return names.stream()
         .map(
             name ->
-                listReplacements(star, name).isEmpty() && !isExcludedElsewhere(star, name)
+                (listReplacements(star, name).isEmpty() && !isExcludedElsewhere(star, name))
                     ? substituteColumn(item, star, name)
                     : excludeOtherColumns(item, name, names))
         .toList();
   }
 
-  private static List<JsonNode> listReplacements(JsonNode star, String columnName) {
-    return star.path("replace_list")
-        .valueStream()
-        .filter(entry -> entry.path("key").asText().equalsIgnoreCase(columnName))
+  private static List<Item> listReplacements(Star star, String columnName) {
+    return star.replacements().stream()
+        .filter(entry -> entry.alias().equalsIgnoreCase(columnName))
         .toList();
   }
 
   /** Returns whether another table has the column too, so that its bare name is ambiguous. */
-  private static boolean isExcludedElsewhere(JsonNode star, String columnName) {
-    return star.path("qualified_exclude_list").findValuesAsText("column").stream()
-        .anyMatch(columnName::equalsIgnoreCase);
+  private static boolean isExcludedElsewhere(Star star, String columnName) {
+    return star.exclusions().stream()
+        .anyMatch(column -> column.getName().equalsIgnoreCase(columnName));
   }
 
-  private static boolean isUnnamed(JsonNode item) {
-    return item.has("class") && item.path("alias").asText().isEmpty();
-  }
-
-  private static boolean isComputed(JsonNode replacement) {
-    return !hasType(replacement.path("value"), "COLUMN_REF");
+  private static boolean isComputed(Item replacement) {
+    return !(replacement.expression() instanceof ColumnReference);
   }
 
   /**
    * The star stays, so that DuckDB applies the replacement. It names a computed one by the item's
-   * text, which becomes the alias before a guard changes it.
+   * text, which becomes the alias before a rule changes it.
    */
-  private JsonNode excludeOtherColumns(JsonNode item, String columnName, List<String> columnNames) {
-    ObjectNode copy = item.deepCopy();
-    JsonNode replacement =
-        listReplacements(listStars(item).get(0), columnName).stream().findFirst().orElse(null);
-    if (replacement != null && isUnnamed(item) && isComputed(replacement)) {
-      JsonNode expanded = item.deepCopy();
-      listStars(expanded)
-          .forEach(star -> trees.replaceExpression(star, "$1", replacement.path("value")));
-      copy.put("alias", trees.formatExpression(expanded));
-    }
-    for (ObjectNode star : listStars(copy)) {
-      List<JsonNode> replacements = listReplacements(star, columnName);
-      star.remove("rename_list");
-      star.withArray("/qualified_exclude_list")
-          .removeIf(
-              entry ->
-                  !entry.path("column").asText().equalsIgnoreCase(columnName)
-                      && columnNames.stream()
-                          .anyMatch(entry.path("column").asText()::equalsIgnoreCase));
-      star.putArray("replace_list").addAll(replacements);
-      columnNames.stream()
-          .filter(name -> !name.equals(columnName))
-          .forEach(star.withArray("/exclude_list")::add);
-    }
-    return copy;
+  private Item excludeOtherColumns(Item item, String columnName, List<String> columnNames) {
+    String alias =
+        listReplacements(listStars(item.expression()).get(0), columnName).stream()
+            .filter(replacement -> item.alias().isEmpty() && isComputed(replacement))
+            .map(replacement -> replaceStars(item, star -> replacement.expression()))
+            .map(context::formatExpression)
+            .findFirst()
+            .orElse(item.alias());
+    List<String> otherNames =
+        columnNames.stream().filter(name -> !name.equals(columnName)).toList();
+    return new Item(alias, replaceStars(item, star -> restrictStar(star, columnName, otherNames)));
+  }
+
+  private static Star restrictStar(Star star, String columnName, List<String> otherNames) {
+    List<ColumnReference> exclusions = new ArrayList<>(star.exclusions());
+    exclusions.removeIf(column -> otherNames.stream().anyMatch(column.getName()::equalsIgnoreCase));
+    otherNames.forEach(name -> exclusions.add(new ColumnReference(name)));
+    return new Star(
+        star.tableName(),
+        true,
+        star.selector(),
+        List.copyOf(exclusions),
+        listReplacements(star, columnName),
+        List.of());
   }
 
   /** Omits an unpacked COLUMNS, which does not repeat the enclosing expression. */
-  private static List<ObjectNode> listStars(JsonNode node) {
-    if (hasType(node, "STAR") && node.path("columns").asBoolean()) {
-      return List.of((ObjectNode) node);
+  private static List<Star> listStars(SqlNode node) {
+    if (node instanceof Star star && star.isColumns()) {
+      return List.of(star);
     }
-    return (TreeEditor.isQuery(node) || hasType(node, "OPERATOR_UNPACK"))
-        ? List.of()
-        : node.valueStream().flatMap(child -> listStars(child).stream()).toList();
+    return (node instanceof SqlExpression expression
+            && !expression.isOperation(OperationType.OPERATOR_UNPACK))
+        ? node.listChildren().stream().flatMap(child -> listStars(child).stream()).toList()
+        : List.of();
   }
 
-  /** Returns the columns of {@code star} in order, as the serialized fields of struct types. */
-  private List<JsonNode> bindColumns(ObjectNode star) {
-    ObjectNode original = star.deepCopy();
+  private static SqlExpression replaceStars(Item item, Function<Star, SqlExpression> replacer) {
+    IdentityHashMap<Star, SqlExpression> replacements = new IdentityHashMap<>();
+    listStars(item.expression()).forEach(star -> replacements.put(star, replacer.apply(star)));
+    return NodeMapper.replaceNodes(item.expression(), replacements);
+  }
+
+  /** Returns the columns of {@code star}, in order. */
+  private List<BoundType.Field> bindColumns(Star star) {
     // RENAME has no effect below an expression, but would name the probe's field.
-    star.remove("rename_list");
-    trees.replaceExpression(
-        star, "struct_extract_at(struct_pack($1, " + MARKER_FIELD + " := 0), 1)", star);
-    BoundPlan plan = new BoundPlan(engine, trees.formatQuery(query), inputs);
-    star.removeAll().setAll(original);
-    List<JsonNode> types =
-        new ArrayList<>(
-            plan.findNodes(node -> node.at("/child_types/1/first").asText().equals(MARKER_FIELD)));
-    // The plan lists siblings from last to first.
-    Collections.reverse(types);
-    List<JsonNode> columns =
-        types.stream().map(type -> type.at("/child_types/0")).distinct().toList();
+    SqlExpression probe =
+        editor.createExpression(
+            "struct_extract_at(struct_pack($1, " + MARKER_FIELD + " := 0), 1)",
+            new Star(
+                star.tableName(),
+                true,
+                star.selector(),
+                star.exclusions(),
+                star.replacements(),
+                List.of()));
+    List<BoundType.Field> columns =
+        editor.replaceNode(star, probe).getPlan().getExpressions().stream()
+            .map(bound -> bound.type().children())
+            .filter(fields -> fields.size() == 2 && fields.get(1).name().equals(MARKER_FIELD))
+            .map(fields -> fields.get(0))
+            .distinct()
+            .toList();
     if (columns.isEmpty()) {
       throw StagewriteException.ofInvalidInput(
           "Cannot determine the operand types of an expression over COLUMNS. Write the expression once for each column");
@@ -189,40 +208,30 @@ final class ColumnsExpander {
     return columns;
   }
 
-  private JsonNode substituteColumn(JsonNode item, JsonNode star, String columnName) {
-    String tableName = star.path("relation_name").asText();
-    String reference =
-        (tableName.isEmpty() ? "" : Sql.quoteIdentifier(tableName) + ".")
-            + Sql.quoteIdentifier(columnName);
-    ObjectNode copy = item.deepCopy();
-    listStars(copy).forEach(target -> trees.replaceExpression(target, reference));
-    return copy.has("class")
-        ? copy.put("alias", formatAlias(item.path("alias").asText("\\0"), star, columnName))
-        : copy;
+  private Item substituteColumn(Item item, Star star, String columnName) {
+    ColumnReference column =
+        new ColumnReference(
+            star.tableName().isEmpty()
+                ? List.of(columnName)
+                : List.of(star.tableName(), columnName));
+    String alias =
+        ALIAS_ESCAPE_PATTERN
+            .matcher(item.alias().isEmpty() ? "\\0" : item.alias())
+            .replaceAll(
+                escape ->
+                    Matcher.quoteReplacement(expandEscape(escape.group(1), star, columnName)));
+    return new Item(alias, replaceStars(item, unused -> column));
   }
 
-  /**
-   * In {@code template}, \0 is the column's name, and \1 to \9 are groups of the star's pattern.
-   */
-  private String formatAlias(String template, JsonNode star, String columnName) {
-    return ALIAS_ESCAPE_PATTERN
-        .matcher(template)
-        .replaceAll(
-            escape ->
-                Matcher.quoteReplacement(
-                    switch (escape.group(1)) {
-                      case "\\" -> "\\";
-                      case "0" -> columnName;
-                      default ->
-                          engine
-                              .query(
-                                  "SELECT regexp_extract(%s, %s, %s)"
-                                      .formatted(
-                                          Sql.quoteLiteral(columnName),
-                                          trees.formatExpression(star.path("expr")),
-                                          escape.group(1)),
-                                  row -> row.getString(1))
-                              .get(0);
-                    }));
+  /** In an alias, \0 is the column's name, and \1 to \9 are groups of the star's pattern. */
+  private String expandEscape(String escape, Star star, String columnName) {
+    if (escape.equals("\\") || escape.equals("0") || star.selector() == null) {
+      return escape.equals("0") ? columnName : escape;
+    }
+    String sql =
+        "SELECT regexp_extract(%s, %s, %s)"
+            .formatted(
+                Sql.quoteLiteral(columnName), context.formatExpression(star.selector()), escape);
+    return context.getEngine().query(sql, row -> row.getString(1)).get(0);
   }
 }

@@ -1,266 +1,279 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.listNodes;
-import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Between;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.TableSource.DerivedTable;
+import dev.stagewrite.query.syntax.TableSource.JoinedTables;
+import dev.stagewrite.query.syntax.TableSource.NoTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * DuckDB evaluates a correlated subquery once for outer values that compare as equal, such as one
- * month and 30 days. This adds the text of each outer interval to the correlated columns.
+ * month and 30 days. This adds the text of each outer interval to the correlated columns. An
+ * instance does that for one column name and one table of one SELECT.
  */
-final class CorrelatedIntervalGuard {
-  private final Engine engine;
-  private final Map<String, List<Column>> inputs;
-  private final TreeEditor trees;
-  private final ObjectNode query;
-  private int markerCount;
+public final class CorrelatedIntervalGuard {
+  private static final String MARKER_PREFIX = "stagewrite_interval_";
 
-  CorrelatedIntervalGuard(Engine engine, ObjectNode query, Map<String, List<Column>> inputs) {
-    this.engine = engine;
-    this.inputs = inputs;
-    this.query = query;
-    trees = new TreeEditor(engine);
+  private final AnalysisContext context;
+  private final QueryEditor editor;
+  private final Query query;
+  private final Select select;
+  private final FromItem table;
+  private final String columnName;
+
+  private CorrelatedIntervalGuard(
+      AnalysisContext context, int selectIndex, int tableIndex, String columnName) {
+    this.context = context;
+    this.columnName = columnName;
+    editor = new QueryEditor(context);
+    query = listSelects(context).get(selectIndex);
+    select = (Select) query.body();
+    table = select.from().listTables().get(tableIndex);
   }
 
-  /** Rewrites the query, which {@code plan} was bound from, and returns whether it changed. */
-  boolean rewriteQuery(BoundPlan plan) {
-    if (!plan.hasCorrelatedInterval()) {
-      return false;
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    if (context.getPlan().listOuterKeyScans().stream()
+        .flatMap(scan -> scan.types().stream())
+        .noneMatch(type -> type.containsType("INTERVAL"))) {
+      return context;
     }
     Set<String> columnNames =
-        query.findValues("column_names").stream()
-            .flatMap(JsonNode::valueStream)
-            .map(name -> name.asText().toLowerCase(Locale.ROOT))
+        context.findNodes(ColumnReference.class).stream()
+            .flatMap(column -> column.path().stream())
+            .map(name -> name.toLowerCase(Locale.ROOT))
             .collect(Collectors.toCollection(TreeSet::new));
-    for (String columnName : columnNames) {
-      for (ObjectNode select : listNodes(query)) {
-        if (hasType(select, "SELECT_NODE") && !hasType(select.path("from_table"), "EMPTY")) {
-          TableGuards.listTables(select.path("from_table"))
-              .toList()
-              .forEach(table -> addMarker(select, table, columnName));
+    List<Query> selects = listSelects(context);
+    AnalysisContext result = context;
+    for (String name : columnNames) {
+      for (int selectIndex = 0; selectIndex < selects.size(); selectIndex++) {
+        int tableCount = ((Select) selects.get(selectIndex).body()).from().listTables().size();
+        for (int tableIndex = 0; tableIndex < tableCount; tableIndex++) {
+          result = new CorrelatedIntervalGuard(result, selectIndex, tableIndex, name).addMarker();
         }
       }
     }
-    return markerCount > 0;
+    return result;
   }
 
-  private void addMarker(ObjectNode select, ObjectNode table, String columnName) {
-    List<ObjectNode> candidates = listReferences(select, table, columnName);
-    if (candidates.isEmpty()) {
-      return;
-    }
-    String marker = "stagewrite_interval_" + markerCount;
-    ObjectNode original = table.objectNode().setAll(table);
-    // Unlike a column reference, COLUMNS cannot bind to a column of an outer query.
-    ObjectNode wrapper =
-        trees
-            .createQuery(
-                "FROM (SELECT *, COLUMNS([%s])::VARCHAR AS %s FROM original)"
-                    .formatted(Sql.quoteLiteral(columnName), marker))
-            .withObject("/from_table");
-    wrapper.withObject("/subquery/node").set("from_table", original);
-    table.removeAll().setAll(wrapper.put("alias", TableGuards.getTableName(original)));
-    boolean isInterval = hasIntervalColumn(table, marker);
-    table.removeAll().setAll(original);
-    if (!isInterval) {
-      return;
-    }
-    trees.keepColumnNames(query, candidates);
-    List<ObjectNode> references = filterOuterReferences(select, table, columnName, candidates);
-    if (references.isEmpty()) {
-      return;
-    }
-    table.removeAll().setAll(wrapper);
-    hideMarker(select, TableGuards.getTableName(table), marker, columnName);
-    for (ObjectNode reference : references) {
-      trees.replaceExpression(
-          reference, "CASE WHEN " + marker + " = '' THEN NULL ELSE $1 END", reference);
-    }
-    markerCount++;
-    if (bindQuery().findNodes(node -> node.has("plans")).isEmpty()) {
-      throw createRefusal(columnName);
-    }
+  /** Omits the SELECTs that add markers, so that the indexes are the same in every version. */
+  private static List<Query> listSelects(AnalysisContext context) {
+    return context.findNodes(Query.class).stream()
+        .filter(
+            query ->
+                query.body() instanceof Select select
+                    && !(select.from().source() instanceof NoTable)
+                    && !addsMarker(select))
+        .toList();
   }
 
-  /**
-   * Omits the inner columns, aliases and lambda parameters. A reference is to {@code table} if the
-   * plan stays the same when it is qualified with that table's name.
-   */
-  private List<ObjectNode> filterOuterReferences(
-      ObjectNode select, ObjectNode table, String columnName, List<ObjectNode> candidates) {
-    if (QueryGuards.hasMergedKey(select.path("from_table"))) {
-      // The merged key of a full join reads both tables.
-      return candidates;
-    }
-    ObjectNode original = table.objectNode().setAll(table);
-    if (TableGuards.getTableName(table).isEmpty()) {
-      table.put("alias", "stagewrite_outer");
-    }
-    String tableName = TableGuards.getTableName(table);
-    List<String> structure = bindQuery().listStructure();
-    List<ObjectNode> references = new ArrayList<>();
-    List<ObjectNode> unqualified = new ArrayList<>();
-    for (ObjectNode candidate : candidates) {
-      (candidate.at("/column_names/0").asText().equalsIgnoreCase(columnName)
-                  && !isQualified(candidate, tableName)
-              ? unqualified
-              : references)
-          .add(candidate);
-    }
-    for (ObjectNode scope : listNodes(select)) {
-      // A select item matches a GROUP BY key only if both have the same spelling.
-      List<ObjectNode> group =
-          (TreeEditor.isQuery(scope) ? listOwnNodes(scope) : List.<ObjectNode>of())
-              .stream().filter(node -> containsNode(unqualified.stream(), node)).toList();
-      if (group.size() > 1 && bindQualified(group, tableName).equals(structure)) {
-        references.addAll(group);
-      } else {
-        group.stream()
-            .filter(node -> bindQualified(List.of(node), tableName).equals(structure))
-            .forEach(references::add);
-      }
-    }
-    table.removeAll().setAll(original);
-    return references;
+  private static boolean addsMarker(Select select) {
+    return select.items().size() == 2 && select.items().get(1).alias().startsWith(MARKER_PREFIX);
   }
 
-  /** Returns the plan's structure with qualified {@code references}; empty if that is invalid. */
-  private List<String> bindQualified(List<ObjectNode> references, String tableName) {
-    references.forEach(reference -> reference.withArray("/column_names").insert(0, tableName));
-    try {
-      return bindQuery().listStructure();
-    } catch (StagewriteException e) {
-      if (e.getCode() != ErrorCode.INVALID_INPUT) {
-        throw e;
-      }
-      return List.of();
-    } finally {
-      references.forEach(reference -> reference.withArray("/column_names").remove(0));
-    }
-  }
-
-  private static boolean isQualified(JsonNode reference, String tableName) {
-    return reference.path("column_names").size() > 1
-        && reference.at("/column_names/0").asText().equalsIgnoreCase(tableName);
-  }
-
-  private static boolean isSelectItem(JsonNode root, JsonNode reference) {
-    return containsNode(
-        listNodes(root).stream().flatMap(node -> node.path("select_list").valueStream()),
-        reference);
+  private boolean hasMarker(FromItem item) {
+    return item.source() instanceof DerivedTable subquery
+        && subquery.query().body() instanceof Select wrapper
+        && addsMarker(wrapper)
+        && (wrapper.findItemNodes(Literal.class).contains(Literal.ofString(columnName))
+            || hasMarker(wrapper.from()));
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private static boolean containsNode(Stream<? extends JsonNode> nodes, JsonNode target) {
-    return nodes.anyMatch(node -> node == target);
+  private AnalysisContext addMarker() {
+    List<ColumnReference> candidates = listReferences();
+    if (candidates.isEmpty() || hasMarker(table)) {
+      return context;
+    }
+    String marker =
+        MARKER_PREFIX
+            + context.findNodes(Select.class).stream()
+                .filter(CorrelatedIntervalGuard::addsMarker)
+                .count();
+    Set<SqlNode> references =
+        hasIntervalColumn(marker)
+            ? Expressions.toIdentitySet(filterOuterReferences(candidates).stream())
+            : Set.of();
+    if (references.isEmpty()) {
+      return context;
+    }
+    AnalysisContext result =
+        editor.rewriteNodes(
+            SqlNode.class,
+            (original, node) -> {
+              if (references.contains(original)) {
+                return editor.createExpression(
+                    "CASE WHEN $1 = '' THEN NULL ELSE $2 END",
+                    new ColumnReference(marker),
+                    (SqlExpression) node);
+              } else if (original == table) {
+                return wrapTable(node, marker);
+              }
+              return original == select ? hideMarker((Select) node, marker) : node;
+            });
+    if (!result.getPlan().isValid()) {
+      throw createRefusal();
+    }
+    return result;
   }
 
-  /** Binds the query with {@code marker} computed, but not among the columns of {@code table}. */
-  private boolean hasIntervalColumn(ObjectNode table, String marker) {
-    ObjectNode subquery = table.withObject("/subquery");
-    JsonNode original = subquery.get("node");
-    ObjectNode probe = trees.createQuery("SELECT * EXCLUDE (" + marker + ") FROM (SELECT 1)");
-    probe.withObject("/from_table/subquery").set("node", original);
-    subquery.set("node", probe);
-    BoundPlan plan = bindQuery();
-    subquery.set("node", original);
-    return !plan.findNodes(
-            node ->
-                node.path("alias").asText().equals(marker)
-                    && BoundPlan.containsType(BoundPlan.getOperand(node, 0), "INTERVAL"))
-        .isEmpty();
+  /** Unlike a column reference, COLUMNS cannot bind to a column of an outer query. */
+  private FromItem wrapTable(SqlNode input, String marker) {
+    return editor.createTable(
+        table.getName(),
+        "SELECT *, COLUMNS([$1])::VARCHAR AS " + marker + " FROM \"$2\"",
+        Literal.ofString(columnName),
+        input);
   }
 
-  private BoundPlan bindQuery() {
-    return new BoundPlan(engine, trees.formatQuery(query), inputs);
+  /** Binds the query with {@code marker} computed, but not among the columns of the table. */
+  private boolean hasIntervalColumn(String marker) {
+    FromItem probe =
+        editor.createTable(
+            table.getName(),
+            "SELECT * EXCLUDE (" + marker + ") FROM \"$1\"",
+            wrapTable(table, marker));
+    return editor
+        .replaceNode(table, probe)
+        .getPlan()
+        .hasExpression(
+            bound ->
+                bound.alias().equals(marker)
+                    && bound.isCast()
+                    && bound.getOperand(0).type().containsType("INTERVAL"));
   }
 
-  /** The stars of subqueries and of count(*) do not see the marker. */
-  private static void hideMarker(
-      ObjectNode select, String tableName, String marker, String columnName) {
-    ObjectNode visibleItems = select.objectNode();
-    visibleItems
-        .putArray("select_list")
-        .addAll(
-            listOwnNodes(select.path("select_list")).stream()
+  /**
+   * Omits the inner columns, aliases and lambda parameters. A reference is to the table if the plan
+   * stays the same when it is qualified with that table's name.
+   */
+  private List<ColumnReference> filterOuterReferences(List<ColumnReference> candidates) {
+    if (QueryRefusals.hasMergedKey(select.from())) {
+      // The merged key of a full join reads both tables.
+      return candidates;
+    }
+    Set<ColumnReference> unqualified =
+        Expressions.toIdentitySet(
+            candidates.stream()
                 .filter(
-                    node ->
-                        hasType(node, "STAR")
-                            ? (node.path("columns").asBoolean() || isSelectItem(select, node))
-                            : (hasType(node, "COLUMN_REF")
-                                || hasType(node, "POSITIONAL_REFERENCE")))
-                .toList());
-    TreeEditor.hideColumn(visibleItems, tableName, marker, () -> createRefusal(columnName));
+                    column ->
+                        column.path().get(0).equalsIgnoreCase(columnName) && !isQualified(column)));
+    List<ColumnReference> references = new ArrayList<>(candidates);
+    references.removeIf(unqualified::contains);
+    for (Query scope : query.findNodes(Query.class)) {
+      // A select item matches a GROUP BY key only if both have the same spelling.
+      List<ColumnReference> group =
+          scope.findOwnNodes(ColumnReference.class).stream().filter(unqualified::contains).toList();
+      references.addAll(
+          (group.size() > 1 && canQualify(group))
+              ? group
+              : group.stream().filter(column -> canQualify(List.of(column))).toList());
+    }
+    return references;
+  }
+
+  private boolean canQualify(List<ColumnReference> references) {
+    String tableName = table.getName().isEmpty() ? "stagewrite_outer" : table.getName();
+    List<SqlNode> targets = new ArrayList<>(references);
+    if (table.getName().isEmpty()) {
+      targets.add(table);
+    }
+    AnalysisContext probe =
+        editor.rewriteTargets(
+            SqlNode.class,
+            targets,
+            node ->
+                node instanceof ColumnReference column
+                    ? new ColumnReference(
+                        Stream.concat(Stream.of(tableName), column.path().stream()).toList())
+                    : ((FromItem) node).withAlias(tableName));
+    return probe.tryBind().listStructure().equals(context.getPlan().listStructure());
+  }
+
+  /** The stars of subqueries and of count(t.*) do not see the marker. */
+  private Select hideMarker(Select node, String marker) {
+    List<SqlExpression> items = Item.listExpressions(node.items());
+    List<SqlExpression> readers =
+        node.findItemNodes(SqlExpression.class).stream()
+            .filter(
+                reader ->
+                    !(reader instanceof Star star) || star.isColumns() || items.contains(star))
+            .toList();
+    return TableGuards.hideColumn(node, readers, table.getName(), marker, this::createRefusal);
   }
 
   /**
    * Omits sort keys and the operands of comparisons, whose results are the same for equal
    * intervals.
    */
-  private static List<ObjectNode> listReferences(
-      ObjectNode select, ObjectNode table, String columnName) {
-    String tableName = TableGuards.getTableName(table);
+  private List<ColumnReference> listReferences() {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     names.add(columnName);
+    Predicate<ColumnReference> readsColumn =
+        column -> names.contains(column.path().get(isQualified(column) ? 1 : 0));
     // A subquery can read the column through the alias of an earlier select item.
-    for (JsonNode item : select.path("select_list")) {
-      if (item.has("alias")
-          && item.findValue("subquery") == null
-          && listUncomparedColumns(item).anyMatch(node -> readsColumn(node, tableName, names))) {
-        names.add(item.path("alias").asText());
+    for (Item item : select.items()) {
+      if (!item.expression().hasNode(Subquery.class)
+          && listUncomparedColumns(item.expression()).anyMatch(readsColumn)) {
+        names.add(item.alias());
       }
     }
-    List<JsonNode> sortKeys =
-        listNodes(select).stream().flatMap(QueryGuards::listSortKeys).toList();
-    return listOwnNodes(select).stream()
-        .flatMap(
-            node ->
-                node.has("subquery_type")
-                    ? Stream.of(node.path("subquery"))
-                    : (hasType(node, "JOIN")
-                            && node.path("join_type").asText("INNER").matches("INNER|LEFT")
-                            && containsNode(TableGuards.listTables(node.path("left")), table))
-                        ? Stream.of(node.path("right"))
-                        : Stream.empty())
+    Set<SqlExpression> sortKeys =
+        Expressions.toIdentitySet(
+            query.findNodes(Query.class).stream().flatMap(inner -> inner.listSortKeys().stream()));
+    return query.findOwnNodes(SqlNode.class).stream()
+        .flatMap(this::streamCorrelatedParts)
         .flatMap(CorrelatedIntervalGuard::listUncomparedColumns)
-        .filter(node -> !containsNode(sortKeys.stream(), node))
-        .filter(node -> readsColumn(node, tableName, names))
+        .filter(column -> !sortKeys.contains(column) && readsColumn.test(column))
         .toList();
   }
 
-  private static boolean readsColumn(JsonNode reference, String tableName, Set<String> names) {
-    return names.contains(
-        reference.at("/column_names/" + (isQualified(reference, tableName) ? 1 : 0)).asText());
+  private Stream<SqlNode> streamCorrelatedParts(SqlNode node) {
+    if (node instanceof Subquery subquery) {
+      return Stream.of(subquery.query());
+    }
+    return (node instanceof JoinedTables join
+            && (join.kind() == JoinedTables.Kind.INNER || join.kind() == JoinedTables.Kind.LEFT)
+            && join.left().listTables().contains(table))
+        ? Stream.of(join.right())
+        : Stream.empty();
   }
 
-  private static Stream<ObjectNode> listUncomparedColumns(JsonNode node) {
-    return hasType(node, "COLUMN_REF")
-        ? Stream.of((ObjectNode) node)
-        : node.valueStream()
-            .filter(
-                child ->
-                    !(hasType(child, "COLUMN_REF")
-                        && node.path("class").asText().matches("COMPARISON|BETWEEN")))
+  private boolean isQualified(ColumnReference column) {
+    return column.path().size() > 1 && column.path().get(0).equalsIgnoreCase(table.getName());
+  }
+
+  private static Stream<ColumnReference> listUncomparedColumns(SqlNode node) {
+    boolean isComparison = node instanceof Comparison || node instanceof Between;
+    return node instanceof ColumnReference column
+        ? Stream.of(column)
+        : node.listChildren().stream()
+            .filter(child -> !(isComparison && child instanceof ColumnReference))
             .flatMap(CorrelatedIntervalGuard::listUncomparedColumns);
   }
 
-  private static StagewriteException createRefusal(String columnName) {
+  private StagewriteException createRefusal() {
     return StagewriteException.ofInvalidInput(
         "In this correlated subquery, DuckDB can exchange 30 days for one month in the interval '%s'. Compute the outer rows in a subquery of FROM, and select its columns by name",
         columnName);

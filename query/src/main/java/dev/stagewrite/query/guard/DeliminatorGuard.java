@@ -1,9 +1,10 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.analysis.BoundPlan;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.syntax.ComparisonType;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tells whether the optimizer {@code deliminator} is right for a query. It turns a correlated
@@ -11,9 +12,6 @@ import java.util.Set;
  * they are compared with. That is wrong for every comparison but an equality.
  */
 public final class DeliminatorGuard {
-  /** INVALID marks a residual predicate, which that optimizer does not produce. */
-  private static final Set<String> SAFE_COMPARISONS =
-      Set.of("COMPARE_EQUAL", "COMPARE_NOT_DISTINCT_FROM", "INVALID");
 
   private DeliminatorGuard() {}
 
@@ -23,11 +21,14 @@ public final class DeliminatorGuard {
    */
   public static boolean hasOnlyEqualityJoins(Engine engine, String sql) {
     engine.enableOnlyOptimizers(Set.of("deliminator"));
-    JsonNode plan = PlanJson.bindSql(engine, sql);
-    return plan.has("plans")
-        && PlanJson.listObjects(plan).stream()
-            .flatMap(operator -> operator.path("conditions").valueStream())
+    BoundPlan plan = BoundPlan.bindSql(engine, sql);
+    // That optimizer produces no residual predicate, which has no comparison.
+    return plan.isValid()
+        && plan.getOperators().stream()
+            .flatMap(operator -> operator.listConditions().stream())
+            .flatMap(condition -> Stream.ofNullable(condition.comparison()))
             .allMatch(
-                condition -> SAFE_COMPARISONS.contains(condition.path("comparison").asText()));
+                Set.of(ComparisonType.COMPARE_EQUAL, ComparisonType.COMPARE_NOT_DISTINCT_FROM)
+                    ::contains);
   }
 }

@@ -1,212 +1,176 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.countColumns;
-import static dev.stagewrite.query.guard.TreeEditor.getFunctionName;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.isCall;
-import static dev.stagewrite.query.guard.TreeEditor.isSameExpression;
-import static dev.stagewrite.query.guard.TreeEditor.listNodes;
-import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.core.StagewriteException;
-import java.util.HashMap;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.rewrite.Let;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.OrderKey;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
-/** Rewrites or refuses calls of rare functions. Each rewrite is right for every type. */
-final class FunctionGuards {
+/** Rewrites calls of rare functions. Each rewrite is right for every type. */
+public final class FunctionGuards {
   /** The parts of a regular expression that can match only the empty text. */
   private static final Pattern EMPTY_MATCH_PATTERN = Pattern.compile("\\(\\?|\\{0|\\\\Q\\\\E");
 
-  private final TreeEditor trees;
-  private final Map<String, String> structFieldNames = new HashMap<>();
+  /** The fields of an element that is out of range keep the values of another. */
+  private static final String SELECTION_TEMPLATE =
+      "list_transform($1, lambda element: CASE WHEN element IS NOT NULL THEN element END)";
 
-  FunctionGuards(TreeEditor trees) {
-    this.trees = trees;
+  private static final String QUANTILE_TEMPLATE = "least($1, cast_to_type($2, $1))";
+  private static final String QUANTILES_TEMPLATE =
+      "list_transform($1, lambda estimate: least(estimate, cast_to_type($2, estimate)))";
+
+  /** DuckDB keeps the nulls of a patch if the target is no object, contrary to RFC 7396. */
+  private static final String PATCH_TARGET_TEMPLATE =
+      "CASE WHEN json_type($1::JSON) <> 'OBJECT' THEN '{}'::JSON ELSE $1::JSON END";
+
+  private final AnalysisContext context;
+  private final QueryEditor editor;
+
+  private FunctionGuards(AnalysisContext context) {
+    this.context = context;
+    editor = new QueryEditor(context);
   }
 
-  /** Rewrites {@code node} in place, and returns whether it changed. */
-  boolean rewriteNode(ObjectNode node) {
-    if (node.path("try_cast").asBoolean()
-        && node.at("/type_expr/type_name").asText().equalsIgnoreCase("TIMESTAMP_S")) {
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    FunctionGuards guards = new FunctionGuards(context);
+    return guards.editor.rewriteNodes(SqlExpression.class, guards::rewriteExpression);
+  }
+
+  private SqlExpression rewriteExpression(SqlExpression original, SqlExpression node) {
+    if (node instanceof Cast cast && cast.isTry() && cast.type().getName().equals("TIMESTAMP_S")) {
       // DuckDB has no such cast from TIMESTAMP_NS.
-      return trees.replaceExpression(
-          node.withObject("/child"), "TRY_CAST($1 AS TIMESTAMP)", node.path("child"));
+      return editor.wrapOperand(cast, cast.operand(), "TRY_CAST($1 AS TIMESTAMP)");
     }
-    return switch (getFunctionName(node)) {
-      case "arg_min_nulls_last" -> rewriteNullsLast(node, "ASC");
-      case "arg_max_nulls_last" -> rewriteNullsLast(node, "DESC");
-      case "quantile", "quantile_cont", "quantile_disc" -> rewriteOrderedQuantile(node);
-      case "approx_quantile" -> rewriteApproximateQuantile(node);
-      case "count", "count_star" -> rewriteFilteredCount(node);
-      case "json_merge_patch" -> rewriteMergePatch(node);
-      case "regexp_matches" -> rewritePattern(node);
-      // The fields of an element that is out of range keep the values of another.
+    if (!(node instanceof Call call)) {
+      return node;
+    }
+    return switch (call.getName()) {
+      case "arg_min_nulls_last" -> rewriteNullsLast(call, OrderKey.Direction.ASCENDING);
+      case "arg_max_nulls_last" -> rewriteNullsLast(call, OrderKey.Direction.DESCENDING);
+      // Only the other names of this function reverse the fraction for DESC.
+      case "quantile" -> isDescendingAggregate(call) ? call.withName("quantile_disc") : call;
+      case "approx_quantile" -> rewriteApproximateQuantile(original, call);
+      case "count", "count_star" -> rewriteFilteredCount(call);
+      case "json_merge_patch" -> rewriteMergePatch(call);
+      case "regexp_matches" -> rewritePattern(call);
       case "list_select", "array_select", "list_where", "array_where" ->
-          trees.replaceExpression(
-              node,
-              "list_transform($1, lambda element: CASE WHEN element IS NOT NULL THEN element END)",
-              node);
-      default -> {
-        refuseOrderedWindowCall(node);
-        refuseFieldCase(node);
-        yield false;
-      }
+          isLetOperand(original, SELECTION_TEMPLATE)
+              ? call
+              : editor.createLet(SELECTION_TEMPLATE, call);
+      default -> call;
     };
   }
 
-  /** DuckDB keeps the nulls of a patch if the target is no object, contrary to RFC 7396. */
-  private boolean rewriteMergePatch(ObjectNode node) {
-    List<JsonNode> arguments = listArguments(node);
-    if (arguments.size() < 2 || node.findValuesAsText("type").contains("OPERATOR_UNPACK")) {
-      return false;
+  /** Returns whether the instance {@code original} is $1 in a Let of {@code template}. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isLetOperand(SqlExpression original, String template) {
+    return context.hasNode(
+        Call.class,
+        call ->
+            Let.find(call).isPresent()
+                && call.getOperand(1) == original
+                && editor.matchesTemplate(template, call));
+  }
+
+  private SqlExpression rewriteMergePatch(Call call) {
+    int count = call.arguments().size();
+    if (count < 2
+        || call.hasNode(Operation.class, node -> node.isOperation(OperationType.OPERATOR_UNPACK))) {
+      return call;
     }
-    JsonNode result = arguments.get(0);
-    for (JsonNode patch : arguments.subList(1, arguments.size())) {
-      result =
-          trees.createExpression(
-              "json_merge_patch(list_transform([$1::JSON], lambda stagewrite_target: CASE WHEN json_type(stagewrite_target) <> 'OBJECT' THEN '{}'::JSON ELSE stagewrite_target END)[1], $2)",
-              result,
-              patch);
-    }
-    return trees.replaceExpression(node, "$1", result);
+    Call binaryCall =
+        count == 2
+            ? call
+            : new Call(
+                call.getName(),
+                List.of(
+                    rewriteMergePatch(call.withArguments(call.arguments().subList(0, count - 1))),
+                    call.getOperand(count - 1)));
+    return editor.wrapOperand(binaryCall, binaryCall.getOperand(0), PATCH_TARGET_TEMPLATE);
   }
 
   /** As a window function, count(*) tests its filter for each row of each frame. */
-  private boolean rewriteFilteredCount(ObjectNode node) {
-    if (!node.hasNonNull("filter_expr")
-        || !listArguments(node).stream()
+  private Call rewriteFilteredCount(Call call) {
+    if (call.over() == null
+        || call.filter() == null
+        || !call.listOperands().stream()
             .allMatch(
-                star ->
-                    hasType(star, "STAR")
-                        && !star.has("relation_name")
-                        && !star.path("columns").asBoolean())) {
-      return false;
+                operand ->
+                    operand instanceof Star star
+                        && star.tableName().isEmpty()
+                        && !star.isColumns())) {
+      return call;
     }
-    node.set(
-        "arguments",
-        trees
-            .createExpression("count(CASE WHEN $1 THEN 1 END)", node.remove("filter_expr"))
-            .get("arguments"));
-    TreeEditor.renameFunction(node, "count");
-    return true;
+    Item argument = new Item(editor.createExpression("CASE WHEN $1 THEN 1 END", call.filter()));
+    return call.withName("count").withArguments(List.of(argument)).withFilter(null);
   }
 
   /** When states are combined, one that saw only NULL keys wins as if its key were 0. */
-  private boolean rewriteNullsLast(ObjectNode node, String direction) {
-    List<JsonNode> arguments = listArguments(node);
-    if (arguments.size() != 2) {
-      return false;
+  private static Call rewriteNullsLast(Call call, OrderKey.Direction direction) {
+    if (call.arguments().size() != 2) {
+      return call;
     }
-    ObjectNode call =
-        trees.createExpression(
-            "first($1 ORDER BY $2 " + direction + " NULLS LAST)",
-            arguments.get(0),
-            arguments.get(1));
-    String ordersPointer = hasType(node, "FUNCTION") ? "/order_bys/orders" : "/arg_orders";
-    node.withArray(ordersPointer).insert(0, call.at("/order_bys/orders/0"));
-    node.set("arguments", call.get("arguments"));
-    TreeEditor.renameFunction(node, "first");
-    return true;
+    List<OrderKey> keys = new ArrayList<>(call.orderKeys());
+    keys.add(0, new OrderKey(call.getOperand(1), direction, OrderKey.NullOrder.NULLS_LAST));
+    return call.withName("first")
+        .withArguments(List.of(new Item(call.getOperand(0))))
+        .withOrderKeys(keys);
   }
 
-  /** Only two of the three names reverse the fraction for DESC, and they do so for any sort key. */
-  private static boolean rewriteOrderedQuantile(ObjectNode node) {
-    JsonNode order = node.at("/order_bys/orders/0");
-    List<JsonNode> arguments = listArguments(node);
-    if (!hasType(order, "DESCENDING")) {
-      return false;
-    }
-    if (arguments.size() == 2 && !isSameExpression(order.path("expression"), arguments.get(0))) {
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB reverses %s(x, q ORDER BY y DESC) although y is not x; remove the ORDER BY, or repeat x in it",
-          getFunctionName(node));
-    }
-    if (!isCall(node, "quantile")) {
-      return false;
-    }
-    TreeEditor.renameFunction(node, "quantile_disc");
-    return true;
+  static boolean isDescendingAggregate(Call call) {
+    return call.over() == null
+        && !call.orderKeys().isEmpty()
+        && call.orderKeys().get(0).isDescending();
   }
 
   /** The digest's maximum starts at 0, so a quantile of negative values can exceed them all. */
-  private boolean rewriteApproximateQuantile(ObjectNode node) {
-    List<JsonNode> arguments = listArguments(node);
-    if (arguments.size() != 2) {
-      return false;
+  private SqlExpression rewriteApproximateQuantile(SqlExpression original, Call call) {
+    if (call.arguments().size() != 2 || call.exportsState()) {
+      return call;
     }
-    ObjectNode maximum = node.deepCopy();
-    TreeEditor.renameFunction(maximum, "max");
-    maximum.withArray("/arguments").remove(1);
-    boolean isList =
-        listNodes(arguments.get(1)).stream()
-            .anyMatch(
-                part ->
-                    getFunctionName(part).matches("(list|array)_.*")
-                        || hasType(part, "ARRAY_CONSTRUCTOR")
-                        || part.path("type_name").asText().matches("(?i)list|array"));
-    return trees.replaceExpression(
-        node,
-        isList
-            ? "list_transform($1, lambda estimate: least(estimate, cast_to_type($2, estimate)))"
-            : "least($1, cast_to_type($2, $1))",
-        node,
-        maximum);
+    String template =
+        call.getOperand(1).hasNode(SqlExpression.class, FunctionGuards::createsList)
+            ? QUANTILES_TEMPLATE
+            : QUANTILE_TEMPLATE;
+    return isLetOperand(original, template)
+        ? call
+        : editor.createLet(
+            template,
+            call,
+            call.withName("max").withArguments(List.of(new Item(call.getOperand(0)))));
+  }
+
+  private static boolean createsList(SqlExpression node) {
+    return (node instanceof Call call && call.getName().matches("(list|array)_.*"))
+        || node.isOperation(OperationType.ARRAY_CONSTRUCTOR)
+        || (node instanceof Cast cast && cast.type().getName().matches("LIST|ARRAY"));
   }
 
   /**
    * The optimizer takes an empty match for an anchor, but leaves a pattern with a capture alone.
    */
-  private boolean rewritePattern(ObjectNode node) {
-    List<JsonNode> arguments = listArguments(node);
+  private SqlExpression rewritePattern(Call call) {
     // With the option l, the pattern is plain text.
     boolean isRegularExpression =
-        arguments.size() == 2
-            || (arguments.size() == 3
-                && !arguments.get(2).at("/literal/text").asText("l").contains("l"));
-    return isRegularExpression
-        && arguments.get(1).findValuesAsText("text").stream()
-            .anyMatch(EMPTY_MATCH_PATTERN.asPredicate())
-        && countColumns(arguments.get(1)) == 0
-        && trees.replaceExpression((ObjectNode) arguments.get(1), "'()' || $1", arguments.get(1));
-  }
-
-  private static void refuseOrderedWindowCall(JsonNode node) {
-    if (node.path("arg_orders").isEmpty()) {
-      return;
-    }
-    String name = getFunctionName(node);
-    boolean hasOwnRow =
-        !node.path("start").asText().contains("FOLLOWING")
-            && !node.path("end").asText().contains("PRECEDING")
-            && node.path("exclude_clause").asText("NO_OTHER").equals("NO_OTHER");
-    if (name.matches("lead|lag") || (name.matches("rank|percent_rank") && !hasOwnRow)) {
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB can compute a wrong %s() with an ORDER BY among its arguments; put the ORDER BY in the OVER clause, or use list() over the frame",
-          name);
-    }
-  }
-
-  /** DuckDB takes structs whose field names differ only in case for one common subexpression. */
-  private void refuseFieldCase(JsonNode node) {
-    if (!isCall(node, "struct_pack")) {
-      return;
-    }
-    String names =
-        node.path("arguments")
-            .valueStream()
-            .map(field -> field.path("name").asText(field.at("/expression/alias").asText()))
-            .collect(Collectors.joining(", "));
-    String otherNames = structFieldNames.putIfAbsent(names.toLowerCase(Locale.ROOT), names);
-    if (otherNames != null && !otherNames.equals(names)) {
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB confuses structs with the fields (%s) and (%s), which differ only in case; use one spelling, or json_object()",
-          otherNames, names);
-    }
+        call.arguments().size() == 2
+            || (call.arguments().size() == 3
+                && call.getOperand(2) instanceof Literal options
+                && !options.text().contains("l"));
+    return (isRegularExpression
+            && Expressions.hasLiteral(call.getOperand(1), EMPTY_MATCH_PATTERN)
+            && !Expressions.readsColumn(call.getOperand(1)))
+        ? editor.wrapOperand(call, call.getOperand(1), "'()' || $1")
+        : call;
   }
 }

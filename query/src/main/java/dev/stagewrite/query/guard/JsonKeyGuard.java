@@ -1,24 +1,24 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.BoundPlan.getConstantText;
-import static dev.stagewrite.query.guard.BoundPlan.getOperand;
-import static dev.stagewrite.query.guard.BoundPlan.getTypeId;
-import static dev.stagewrite.query.guard.BoundPlan.isBoundCall;
-import static dev.stagewrite.query.guard.BoundPlan.isConstant;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.Sql;
-import java.util.IdentityHashMap;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundExpression;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Lambda;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlNode;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
  * DuckDB turns the key of a JSON lookup into a path without escaping it, and takes a subscript of
  * digits for an array index. This passes such a key as a JSON pointer.
  */
-final class JsonKeyGuard {
+public final class JsonKeyGuard {
   private static final String LOOKUP_FUNCTIONS =
       "->>|json_(extract(_string|_path(_text)?)?|value|exists|type|keys|array_length)";
   private static final Pattern SPECIAL_CHARACTER_PATTERN = Pattern.compile("[\"\\\\]");
@@ -28,94 +28,74 @@ final class JsonKeyGuard {
       "CASE WHEN regexp_matches($1, '[\"\\\\]') AND left($1, 1) NOT IN ('$', '/')"
           + " THEN '/' || replace(replace($1, '~', '~0'), '/', '~1') ELSE $1::VARCHAR END";
 
-  private static final String KEY_LAMBDA =
-      "lambda stagewrite_key: " + KEY_TEMPLATE.replace("$1", "stagewrite_key");
+  private static final String KEYS_TEMPLATE =
+      "list_transform($1, lambda stagewrite_key: "
+          + KEY_TEMPLATE.replace("$1", "stagewrite_key")
+          + ")";
 
-  private final TreeEditor trees;
-  private final IdentityHashMap<JsonNode, JsonNode> lookups;
+  private JsonKeyGuard() {}
 
-  /** {@code query} must still be the tree that {@code plan} was bound from. */
-  JsonKeyGuard(TreeEditor trees, BoundPlan plan, JsonNode query) {
-    this.trees = trees;
-    lookups = plan.matchExpressions(query, JsonKeyGuard::mayMisreadKey);
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteBound(
+        JsonKeyGuard::mayMisreadKey,
+        (node, bound) -> rewriteLookup(editor, node, bound.getOperand(1)));
   }
 
-  static boolean mayMisreadKey(JsonNode bound) {
-    if (!isBoundCall(bound, LOOKUP_FUNCTIONS)) {
+  static boolean mayMisreadKey(BoundExpression bound) {
+    if (bound.operands().size() < 2 || !bound.isCall(LOOKUP_FUNCTIONS)) {
       return false;
     }
-    JsonNode key = getOperand(bound, 1);
-    if (getTypeId(key).equals("LIST")) {
-      // JSON escapes both special characters with a backslash.
-      return key.toString().contains("\\");
+    BoundExpression key = bound.getOperand(1);
+    if (key.type().hasId("LIST")) {
+      return key.findNodes(BoundExpression.class).stream()
+          .anyMatch(part -> hasSpecialCharacter(part.getConstantText()));
     }
-    return TypedGuards.isText(key)
-        && (!isConstant(key)
-            || getConstantText(key).matches("\\$\\[\\d+]")
-            || SPECIAL_CHARACTER_PATTERN
-                .matcher(getConstantText(key).replaceFirst("(?s)^\\$\\.\"(.*)\"$", "$1"))
-                .find());
+    return key.type().isText()
+        && (!key.isConstant()
+            || key.getConstantText().matches("\\$\\[\\d+]")
+            || hasSpecialCharacter(
+                key.getConstantText().replaceFirst("(?s)^\\$\\.\"(.*)\"$", "$1")));
   }
 
-  /** Rewrites {@code node} in place, and returns whether it changed. */
-  boolean rewriteNode(ObjectNode node) {
-    JsonNode bound = lookups.get(node);
-    if (bound == null) {
-      return false;
+  private static boolean hasSpecialCharacter(String key) {
+    return SPECIAL_CHARACTER_PATTERN.matcher(key).find();
+  }
+
+  private static SqlExpression rewriteLookup(
+      QueryEditor editor, SqlExpression node, BoundExpression boundKey) {
+    if (node instanceof ColumnReference column
+        && column.path().size() > 1
+        && hasSpecialCharacter(column.getName())) {
+      throw StagewriteException.ofInvalidInput(
+          "DuckDB misreads the JSON key %s after a dot; read it with the operator ->",
+          column.getName());
     }
-    if (hasType(node, "COLUMN_REF")) {
-      return refuseFieldName(node);
+    boolean isSubscript =
+        node.isOperation(OperationType.ARRAY_EXTRACT)
+            || node.isOperation(OperationType.STRUCT_EXTRACT);
+    List<SqlNode> operands = node.listChildren();
+    if (operands.size() < 2 || !(isSubscript || node instanceof Lambda || node instanceof Call)) {
+      return node;
     }
-    JsonNode key =
-        node.at(
-            switch (node.path("class").asText()) {
-              case "LAMBDA" -> "/expr";
-              case "OPERATOR" -> "/children/1";
-              default -> "/arguments/1/expression";
-            });
-    boolean isSubscript = hasType(node, "ARRAY_EXTRACT") || hasType(node, "STRUCT_EXTRACT");
-    if (!key.isObject() || (node.path("class").asText().equals("OPERATOR") && !isSubscript)) {
-      return false;
+    SqlExpression key = (SqlExpression) operands.get(1);
+    if (isSubscript && key instanceof Literal literal) {
+      return literal.kind() == Literal.Kind.STRING
+          ? rewriteSubscript(editor, (SqlExpression) operands.get(0), literal)
+          : node;
     }
-    if (isSubscript && key.has("literal")) {
-      return key.at("/literal/kind").asText().equals("STRING")
-          && rewriteSubscript(node, key.at("/literal/text").asText());
-    }
-    JsonNode boundKey = getOperand(bound, 1);
-    if (isConstant(boundKey) && getConstantText(boundKey).matches("(?s)[$/].*")) {
-      return false;
-    }
-    return trees.replaceExpression(
-        (ObjectNode) key,
-        getTypeId(boundKey).equals("LIST")
-            ? "list_transform($1, " + KEY_LAMBDA + ")"
-            : (hasType(key, "COLUMN_REF") || key.has("literal"))
-                ? KEY_TEMPLATE
-                : "list_transform([$1], " + KEY_LAMBDA + ")[1]",
-        key);
+    return boundKey.getConstantText().matches("(?s)[$/].*")
+        ? node
+        : editor.wrapOperand(
+            node, key, boundKey.type().hasId("LIST") ? KEYS_TEMPLATE : KEY_TEMPLATE);
   }
 
   /** A pointer of digits reads both an object's key and an array's index. */
-  private boolean rewriteSubscript(ObjectNode node, String key) {
-    JsonNode pointer =
-        trees.createExpression(Sql.quoteLiteral("/" + key.replace("~", "~0").replace("/", "~1")));
-    boolean isOtherNumber =
-        !key.matches("0|[1-9]\\d*") && !SPECIAL_CHARACTER_PATTERN.matcher(key).find();
-    return trees.replaceExpression(
-        node,
-        isOtherNumber ? "coalesce(json_extract($1, $2), $3)" : "json_extract($1, $2)",
-        node.at("/children/0"),
-        pointer,
-        node);
-  }
-
-  private static boolean refuseFieldName(JsonNode reference) {
-    String name = TreeEditor.getColumnName(reference);
-    if (reference.path("column_names").size() > 1
-        && SPECIAL_CHARACTER_PATTERN.matcher(name).find()) {
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB misreads the JSON key %s after a dot; read it with the operator ->", name);
-    }
-    return false;
+  private static SqlExpression rewriteSubscript(
+      QueryEditor editor, SqlExpression document, Literal key) {
+    Literal pointer = Literal.ofString("/" + key.text().replace("~", "~0").replace("/", "~1"));
+    return (key.text().matches("0|[1-9]\\d*") || hasSpecialCharacter(key.text()))
+        ? new Call("json_extract", List.of(document, pointer))
+        : editor.createLet("coalesce(json_extract($1, $2), $1[$3])", document, pointer, key);
   }
 }

@@ -1,11 +1,20 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
 import dev.stagewrite.query.engine.Engine;
-import java.util.ArrayList;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.TableSource.DerivedTable;
+import dev.stagewrite.query.syntax.TableSource.NoTable;
+import dev.stagewrite.query.syntax.TableSource.ValueRows;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Replaces VALUES that read outer columns, whose plan {@code EXPLAIN (SQL)} cannot always print.
@@ -14,34 +23,27 @@ public final class LateralValues {
   private LateralValues() {}
 
   /**
-   * Returns a query with the rows of {@code sql}, whose unnamed columns may have other names. It
-   * does not bind if a column of VALUES mixes types that a list cannot.
+   * Returns a query with the rows of {@code sql}. It does not bind if a column of VALUES mixes
+   * types that a list cannot.
    */
   public static String rewriteSql(Engine engine, String sql) {
-    TreeEditor trees = new TreeEditor(engine);
-    ObjectNode query = trees.parseQuery(sql);
-    for (ObjectNode node : TreeEditor.listNodes(query)) {
-      if (TreeEditor.hasType(node, "EXPRESSION_LIST") && TreeEditor.countColumns(node) > 0) {
-        rewriteTable(trees, node);
-      }
-    }
-    return trees.formatQuery(query);
+    return new QueryEditor(new AnalysisContext(engine, sql, Map.of()))
+        .rewriteMatches(ValueRows.class, Expressions::readsColumn, LateralValues::unnestColumns)
+        .getSql();
   }
 
   /** Unnests one list for each column. */
-  private static void rewriteTable(TreeEditor trees, ObjectNode table) {
-    JsonNode rows = table.path("values");
-    List<JsonNode> values = new ArrayList<>();
-    StringJoiner template = new StringJoiner(", ", "FROM (SELECT ", ")");
-    for (int index = 0; index < rows.path(0).size(); index++) {
-      StringJoiner item = new StringJoiner(", ", "unnest([", "]) AS col" + index);
-      for (JsonNode row : rows) {
-        values.add(row.path(index));
-        item.add("$" + values.size());
-      }
-      template.add(item.toString());
-    }
-    ObjectNode query = trees.createQuery(template.toString(), values.toArray(JsonNode[]::new));
-    TreeEditor.replaceNode(table, query.withObject("/from_table"));
+  private static DerivedTable unnestColumns(ValueRows values) {
+    List<Item> items =
+        IntStream.range(0, values.rows().get(0).size())
+            .mapToObj(
+                index -> {
+                  Call list =
+                      new Call(
+                          "list_value", values.rows().stream().map(row -> row.get(index)).toList());
+                  return new Item("col" + index, new Call("unnest", List.of(list)));
+                })
+            .toList();
+    return new DerivedTable(new Query(new Select(items, new FromItem(new NoTable()))));
   }
 }

@@ -1,14 +1,16 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Turns a filter's long IN list of literals into a subquery over one JSON text. The syntax trees
@@ -16,56 +18,51 @@ import java.util.stream.Collectors;
  */
 public final class LongInLists {
   private static final int MINIMUM_LENGTH = 1_000;
+  private static final Pattern BIGINT_PATTERN = Pattern.compile("-?[0-9]{1,18}");
 
   private LongInLists() {}
 
-  /**
-   * Returns an equivalent of {@code sql}, or {@code sql} itself if it has no such list. The result
-   * does not bind if a list is in a lambda, or if its literals need a cast that only literals get.
-   */
-  public static String rewriteSql(Engine engine, String sql) {
-    if (sql.length() < 2 * MINIMUM_LENGTH) {
-      return sql;
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    List<Operation> lists =
+        context.findNodes(Select.class).stream()
+            .flatMap(select -> Stream.ofNullable(select.where()))
+            .flatMap(condition -> condition.findNodes(Operation.class).stream())
+            .filter(LongInLists::isLongList)
+            .toList();
+    if (lists.isEmpty()) {
+      return context;
     }
-    TreeEditor trees = new TreeEditor(engine);
-    ObjectNode query = trees.parseQuery(sql);
 
-    boolean isChanged = false;
-    for (JsonNode filter : query.findValues("where_clause")) {
-      for (ObjectNode node : TreeEditor.listNodes(filter)) {
-        isChanged |= rewriteList(trees, node);
-      }
-    }
-    return isChanged ? trees.formatQuery(query) + "\n" : sql;
+    QueryEditor editor = new QueryEditor(context);
+    AnalysisContext result =
+        editor.rewriteTargets(Operation.class, lists, list -> rewriteList(editor, list));
+    // A list can be in a lambda, or its literals can need a cast that only literals get.
+    return result.getColumns().isEmpty() ? context : result;
   }
 
-  private static boolean rewriteList(TreeEditor trees, ObjectNode node) {
-    boolean isNegated = TreeEditor.hasType(node, "COMPARE_NOT_IN");
-    JsonNode operands = node.path("children");
-    if (!(isNegated || TreeEditor.hasType(node, "COMPARE_IN"))
-        || operands.size() <= MINIMUM_LENGTH) {
-      return false;
-    }
-    List<JsonNode> literals =
-        operands.valueStream().skip(1).map(operand -> operand.path("literal")).toList();
-    List<String> texts = literals.stream().map(literal -> literal.path("text").asText()).toList();
-    Set<String> kinds =
-        literals.stream().map(literal -> literal.path("kind").asText()).collect(Collectors.toSet());
-    boolean hasIntegers =
-        kinds.equals(Set.of("INTEGER"))
-            && texts.stream().allMatch(Pattern.compile("-?[0-9]{1,18}").asMatchPredicate());
-    if (!hasIntegers && !kinds.equals(Set.of("STRING"))) {
-      return false;
-    }
-    TreeEditor.replaceNode(
-        node,
-        trees.createExpression(
-            "($1 %s IN (SELECT CAST(value ->> '$' AS %s) FROM json_each(%s)))"
-                .formatted(
-                    isNegated ? "NOT" : "",
-                    hasIntegers ? "BIGINT" : "VARCHAR",
-                    Sql.quoteLiteral(Json.MAPPER.valueToTree(texts))),
-            operands.get(0)));
-    return true;
+  private static boolean isLongList(Operation operation) {
+    List<SqlExpression> operands = operation.operands();
+    return operation.isOperation(OperationType.COMPARE_IN)
+        && operands.size() > MINIMUM_LENGTH
+        && (operands.stream()
+                .skip(1)
+                .allMatch(item -> item.findLiteral(Literal.Kind.STRING).isPresent())
+            || operands.stream().skip(1).allMatch(LongInLists::isBigint));
+  }
+
+  private static boolean isBigint(SqlExpression item) {
+    return item.findLiteral(Literal.Kind.INTEGER)
+        .filter(BIGINT_PATTERN.asMatchPredicate())
+        .isPresent();
+  }
+
+  private static SqlExpression rewriteList(QueryEditor editor, Operation list) {
+    List<String> texts =
+        list.operands().stream().skip(1).map(item -> ((Literal) item).text()).toList();
+    return editor.createExpression(
+        "$1 IN (SELECT CAST(value ->> '$' AS %s) FROM json_each($2))"
+            .formatted(isBigint(list.operands().get(1)) ? "BIGINT" : "VARCHAR"),
+        list.operands().get(0),
+        Literal.ofString(Json.MAPPER.valueToTree(texts).toString()));
   }
 }

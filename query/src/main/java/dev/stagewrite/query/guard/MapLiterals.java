@@ -1,57 +1,67 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Collate;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Builds a map with constant keys by casting a struct. DuckDB's {@code map} function checks the
  * keys of every row for duplicates, which takes eight times as long (journal/parquet-encoder.md).
  */
-final class MapLiterals {
-  private static final Pattern KEY_PATTERN = Pattern.compile("'([^']+)'");
-
+public final class MapLiterals {
   private MapLiterals() {}
 
-  /** Returns whether it changed {@code node}. The cast would drop a collation of the values. */
-  static boolean rewriteNode(TreeEditor trees, ObjectNode node, List<ObjectNode> allNodes) {
-    if (!TreeEditor.isCall(node, "map")) {
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    // The cast would drop a collation of the values.
+    return context.findNodes(Collate.class).isEmpty()
+        ? editor.rewriteMatches(
+            Call.class, MapLiterals::hasFieldNamesAsKeys, call -> rewriteMap(editor, call))
+        : context;
+  }
+
+  private static List<SqlExpression> listElements(Call map, int operandIndex) {
+    return ((Call) map.getOperand(operandIndex)).listOperands();
+  }
+
+  private static boolean hasFieldNamesAsKeys(Call call) {
+    if (!call.isCall("map")
+        || call.arguments().size() != 2
+        || !call.listOperands().stream().allMatch(list -> list.isCall("list_value"))) {
       return false;
     }
-    List<JsonNode> lists = SyntaxTrees.listArguments(node);
-    if (lists.size() != 2
-        || !lists.stream().allMatch(list -> TreeEditor.isCall(list, "list_value"))
-        || allNodes.stream().anyMatch(other -> TreeEditor.hasType(other, "COLLATE"))) {
-      return false;
-    }
-    List<JsonNode> keys = SyntaxTrees.listArguments(lists.get(0));
-    List<JsonNode> values = SyntaxTrees.listArguments(lists.get(1));
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    StringJoiner template = new StringJoiner(", ", "cast_to_type(struct_pack(", "), $1)");
-    for (JsonNode key : keys) {
-      Matcher matcher = KEY_PATTERN.matcher(trees.formatExpression(key));
-      if (!matcher.matches() || !names.add(matcher.group(1))) {
-        return false;
-      }
-      template.add(Sql.quoteIdentifier(matcher.group(1)) + " := $" + (names.size() + 1));
+    List<SqlExpression> keys = listElements(call, 0);
+    keys.forEach(
+        key ->
+            key.findLiteral(Literal.Kind.STRING)
+                .filter(name -> name.matches("[^']+"))
+                .ifPresent(names::add));
+    return names.size() == keys.size()
+        && keys.size() == listElements(call, 1).size()
+        && Expressions.readsColumn(call);
+  }
+
+  private static SqlExpression rewriteMap(QueryEditor editor, Call call) {
+    List<String> names = listElements(call, 0).stream().map(key -> ((Literal) key).text()).toList();
+    StringJoiner fields = new StringJoiner(", ");
+    StringJoiner values = new StringJoiner(", ");
+    for (int index = 0; index < names.size(); index++) {
+      fields.add(Sql.quoteIdentifier(names.get(index)) + " := $" + (index + 1));
+      values.add("$" + (index + 1));
     }
-    if (keys.size() != values.size() || TreeEditor.countColumns(node) == 0) {
-      return false;
-    }
-    TreeEditor.replaceNode(
-        node,
-        trees.createExpression(
-            template.toString(),
-            Stream.concat(Stream.of(node.deepCopy().without("alias")), values.stream())
-                .toArray(JsonNode[]::new)));
-    return true;
+    return editor.createLet(
+        "cast_to_type(struct_pack(%s), map(%s, [%s]))"
+            .formatted(fields, Sql.quoteList(names), values),
+        listElements(call, 1).toArray(SqlExpression[]::new));
   }
 }

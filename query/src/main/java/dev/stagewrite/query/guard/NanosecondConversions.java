@@ -1,13 +1,14 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.analysis.BoundType;
 import dev.stagewrite.query.engine.Sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
-/** Compares the serialized source and target types of a bound cast, at every depth. */
+/** Compares the source and target types of a bound cast, at every depth. */
 final class NanosecondConversions {
   private static final Set<String> NANOSECOND_TYPES =
       Set.of("TIMESTAMP_NS", "TIMESTAMPTZ_NS", "TIME_NS");
@@ -20,22 +21,25 @@ final class NanosecondConversions {
           "TIMESTAMP_S",
           "TIMESTAMP_SEC",
           "TIMESTAMP_MS",
-          BoundPlan.INSTANT_TYPE);
+          BoundType.TIMESTAMPTZ);
+
+  /** The target of a value that the cast drops, or converts as a part of its parent. */
+  private static final BoundType NO_TYPE = new BoundType("", "", "", 0, 0, List.of());
 
   /** A list's element, a map's entry or a struct's field. Only the last can have a name. */
-  private record ChildTypes(String name, JsonNode source, JsonNode target) {}
+  private record ChildTypes(String name, BoundType source, BoundType target) {}
 
   private NanosecondConversions() {}
 
-  static boolean hasNanoseconds(JsonNode type) {
-    return type.findValuesAsText("id").stream().anyMatch(NANOSECOND_TYPES::contains);
+  static boolean hasNanoseconds(BoundType type) {
+    return type.streamTypes().map(BoundType::id).anyMatch(NANOSECOND_TYPES::contains);
   }
 
   /** Returns whether every nanosecond type in {@code source} becomes a coarser date or time. */
-  static boolean dropsAllNanoseconds(JsonNode source, JsonNode target) {
+  static boolean dropsAllNanoseconds(BoundType source, BoundType target) {
     List<ChildTypes> children = listChildTypes(source, target);
     return children.isEmpty()
-        ? (!hasNanoseconds(source) || COARSER_TYPES.contains(target.path("id").asText()))
+        ? (!hasNanoseconds(source) || COARSER_TYPES.contains(target.id()))
         : children.stream().allMatch(child -> dropsAllNanoseconds(child.source(), child.target()));
   }
 
@@ -43,15 +47,15 @@ final class NanosecondConversions {
    * Returns {@code value} with a microsecond type wherever the cast would drop nanoseconds. It is
    * {@code value} itself if the cast drops none.
    */
-  static String formatTruncation(String value, JsonNode source, JsonNode target) {
+  static String formatTruncation(String value, BoundType source, BoundType target) {
     List<ChildTypes> children = listChildTypes(source, target);
-    String typeId = source.path("id").asText();
+    String typeId = source.id();
     if (children.isEmpty()) {
       return (NANOSECOND_TYPES.contains(typeId) && dropsAllNanoseconds(source, target))
           ? formatScalar(value, typeId)
           : value;
     }
-    if (source.at("/type_info/child_type").isMissingNode()) {
+    if (source.hasId("STRUCT", "TUPLE")) {
       return formatStruct(value, children);
     }
     String element =
@@ -90,26 +94,23 @@ final class NanosecondConversions {
   }
 
   /** Fields are matched by name, or by index if either struct is unnamed. */
-  private static List<ChildTypes> listChildTypes(JsonNode source, JsonNode target) {
-    JsonNode element = source.at("/type_info/child_type");
-    if (!element.isMissingNode()) {
-      return List.of(new ChildTypes("", element, target.at("/type_info/child_type")));
+  private static List<ChildTypes> listChildTypes(BoundType source, BoundType target) {
+    if (source.hasId("UNION")) {
+      return List.of();
     }
     List<ChildTypes> children = new ArrayList<>();
-    JsonNode targetFields = target.at("/type_info/child_types");
-    if (source.path("id").asText().matches("STRUCT|TUPLE")) {
-      for (JsonNode field : source.at("/type_info/child_types")) {
-        String name = field.path("first").asText();
-        JsonNode targetField =
-            (name.isEmpty() || targetFields.at("/0/first").asText().isEmpty())
-                ? targetFields.path(children.size())
-                : targetFields
-                    .valueStream()
-                    .filter(other -> other.path("first").asText().equalsIgnoreCase(name))
-                    .findFirst()
-                    .orElse(targetFields.path(-1));
-        children.add(new ChildTypes(name, field.path("second"), targetField.path("second")));
-      }
+    for (BoundType.Field field : source.children()) {
+      Stream<BoundType.Field> matches =
+          (field.name().isEmpty()
+                  || target.children().stream().allMatch(other -> other.name().isEmpty()))
+              ? target.children().stream().skip(children.size())
+              : target.children().stream()
+                  .filter(other -> other.name().equalsIgnoreCase(field.name()));
+      children.add(
+          new ChildTypes(
+              field.name(),
+              field.type(),
+              matches.findFirst().map(BoundType.Field::type).orElse(NO_TYPE)));
     }
     return children;
   }

@@ -1,10 +1,18 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundExpression;
+import dev.stagewrite.query.analysis.BoundForms;
+import dev.stagewrite.query.analysis.BoundType;
+import dev.stagewrite.query.analysis.Expressions;
 import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.rewrite.Let;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
 import dev.stagewrite.query.type.SqlTypes;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +23,8 @@ import java.util.stream.IntStream;
  * Truncates a nanosecond timestamp before DuckDB converts it to microseconds, which it does by
  * rounding, so that the last 500 ns of a year would fall into the next.
  */
-final class NanosecondGuard {
+public final class NanosecondGuard {
+  private static final String[] NANOSECOND_TYPES = {"TIMESTAMP_NS", "TIMESTAMPTZ_NS"};
   private static final Pattern TYPE_PATTERN =
       Pattern.compile("(?i)date|datetime|time(stamp)?(tz| with(out)? time zone)?");
   private static final Pattern FUNCTION_PATTERN =
@@ -23,7 +32,7 @@ final class NanosecondGuard {
           "date_?(trunc|part|diff|sub)|time_bucket|timezone|age|last_day|julian|era|millennium|century|decade|(iso)?year(week)?|quarter"
               + "|month(name)?|week(day|ofyear)?|day(name|of(week|month|year))?|isodow|hour|minute|(milli|micro)?second");
 
-  /** DuckDB folds {@code typeof}, so a value of any other type is unaffected. */
+  /** A value of any other type is unaffected. */
   private static final String TEMPLATE =
       """
       CASE typeof($1)
@@ -32,39 +41,62 @@ final class NanosecondGuard {
         ELSE $1 END"""
           .formatted(formatMicroseconds("TIMESTAMP_NS"), formatMicroseconds("TIMESTAMPTZ_NS"));
 
-  /** {@link #TEMPLATE} repeats its operand 14 times, so a larger one is a lambda's argument. */
-  private static final int MAXIMUM_REPEATED_NODE_COUNT = 1000;
+  private NanosecondGuard() {}
 
-  private static final String LAMBDA_TEMPLATE =
-      "list_transform([$1], lambda stagewrite_timestamp: %s)[1]"
-          .formatted(TEMPLATE.replace("$1", "stagewrite_timestamp"));
-
-  private final TreeEditor trees;
-  private final IdentityHashMap<JsonNode, JsonNode> roundingCalls;
-
-  /** {@code query} must still be the tree that {@code plan} was bound from. */
-  NanosecondGuard(TreeEditor trees, BoundPlan plan, JsonNode query) {
-    this.trees = trees;
-    roundingCalls =
-        plan.matchExpressions(
-            query,
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    if (!hasNanosecondColumn(context.getInputs())) {
+      return context;
+    }
+    BoundForms forms = context.getBoundForms();
+    IdentityHashMap<SqlExpression, BoundExpression> roundingCalls =
+        forms.matchExpressions(
             bound ->
-                !TreeEditor.hasType(bound, "OPERATOR_CAST")
-                    && bound
-                        .path("children")
-                        .valueStream()
-                        .anyMatch(NanosecondGuard::isRoundingCast));
+                !bound.isCast()
+                    && bound.operands().stream().anyMatch(NanosecondGuard::isRoundingCast));
+    List<SqlExpression> operands = new ArrayList<>();
+    for (SqlExpression node : context.findNodes(SqlExpression.class)) {
+      if (!dropsNanoseconds(node)) {
+        if (node instanceof Call call && roundingCalls.containsKey(call)) {
+          operands.addAll(listRoundedArguments(call, roundingCalls.get(call)));
+        }
+      } else if (!forms.excludesTypes(node, NANOSECOND_TYPES)) {
+        operands.addAll(
+            node instanceof Call call ? call.listOperands() : List.of(((Cast) node).operand()));
+      }
+    }
+    operands.removeIf(
+        operand ->
+            isTruncated(operand)
+                || !Expressions.readsColumn(operand)
+                || forms.excludesTypes(operand, NANOSECOND_TYPES));
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteTargets(
+        SqlExpression.class, operands, operand -> editor.createLet(TEMPLATE, operand));
   }
 
-  private static boolean isRoundingCast(JsonNode bound) {
-    return TreeEditor.hasType(bound, "OPERATOR_CAST")
-        && BoundPlan.getTypeId(BoundPlan.getOperand(bound, 0)).matches("TIMESTAMP(TZ)?_NS")
-        && BoundPlan.getTypeId(bound).matches("TIMESTAMP( WITH TIME ZONE)?");
+  private static String formatMicroseconds(String type) {
+    return "(? - (? % 1000 + 1000) % 1000) // 1000"
+        .replace("?", "epoch_ns(TRY_CAST($1 AS " + type + "))");
   }
 
-  private static boolean isCoarseCast(JsonNode node) {
-    return TreeEditor.hasType(node, "OPERATOR_CAST")
-        && TYPE_PATTERN.matcher(node.at("/type_expr/type_name").asText()).matches();
+  private static boolean isRoundingCast(BoundExpression bound) {
+    return bound.isCast()
+        && bound.getOperand(0).type().hasId(NANOSECOND_TYPES)
+        && bound.type().hasId("TIMESTAMP", BoundType.TIMESTAMPTZ);
+  }
+
+  private static boolean dropsNanoseconds(SqlExpression node) {
+    return node instanceof Cast cast
+        ? TYPE_PATTERN.matcher(cast.type().getName()).matches()
+        : isDateFunction(node);
+  }
+
+  /** Only the Let of an approximate quantile can return a fraction of a microsecond. */
+  private static boolean isTruncated(SqlExpression node) {
+    return (node instanceof Call call && CalendarGuards.isIdentityCall(call))
+        ? isTruncated(call.getOperand(0))
+        : dropsNanoseconds(node)
+            || Let.find(node).filter(let -> !let.body().isCall("least")).isPresent();
   }
 
   static boolean hasNanosecondColumn(Map<String, List<Column>> inputs) {
@@ -73,46 +105,17 @@ final class NanosecondGuard {
         .anyMatch(column -> !SqlTypes.removeNanoseconds(column.type()).equals(column.type()));
   }
 
-  static boolean isDateFunction(JsonNode node) {
-    return FUNCTION_PATTERN.matcher(TreeEditor.getFunctionName(node)).matches();
+  static boolean isDateFunction(SqlExpression node) {
+    return node instanceof Call call && FUNCTION_PATTERN.matcher(call.getName()).matches();
   }
 
   /** Returns the arguments of {@code call} that its bound form casts implicitly. */
-  private static List<JsonNode> listRoundedArguments(ObjectNode call, JsonNode bound) {
-    List<JsonNode> arguments = SyntaxTrees.listArguments(call);
-    return IntStream.range(0, arguments.size())
+  private static List<SqlExpression> listRoundedArguments(Call call, BoundExpression bound) {
+    int count = call.arguments().size();
+    return IntStream.range(0, count)
         .filter(
-            index ->
-                arguments.size() == bound.path("children").size()
-                    && isRoundingCast(BoundPlan.getOperand(bound, index)))
-        .mapToObj(arguments::get)
+            index -> count == bound.operands().size() && isRoundingCast(bound.getOperand(index)))
+        .mapToObj(call::getOperand)
         .toList();
-  }
-
-  private static String formatMicroseconds(String type) {
-    return "(? - (? % 1000 + 1000) % 1000) // 1000"
-        .replace("?", "epoch_ns(TRY_CAST($1 AS " + type + "))");
-  }
-
-  /** Rewrites the operands of {@code node} in place, and returns whether any changed. */
-  boolean rewriteOperands(ObjectNode node) {
-    List<JsonNode> operands = List.of();
-    if (isCoarseCast(node)) {
-      operands = List.of(node.path("child"));
-    } else if (isDateFunction(node)) {
-      operands = SyntaxTrees.listArguments(node);
-    } else if (roundingCalls.get(node) instanceof ObjectNode bound) {
-      operands = listRoundedArguments(node, bound);
-    }
-    List<JsonNode> variables =
-        operands.stream()
-            .filter(operand -> !isCoarseCast(operand) && !isDateFunction(operand))
-            .filter(operand -> TreeEditor.countColumns(operand) > 0)
-            .toList();
-    for (JsonNode operand : variables) {
-      boolean isLarge = TreeEditor.listNodes(operand).size() > MAXIMUM_REPEATED_NODE_COUNT;
-      trees.replaceExpression((ObjectNode) operand, isLarge ? LAMBDA_TEMPLATE : TEMPLATE, operand);
-    }
-    return !variables.isEmpty();
   }
 }

@@ -1,75 +1,86 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.AnalysisContext;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.TableSource.JoinedTables;
+import dev.stagewrite.query.syntax.TableSource.Pivot;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * DuckDB's right and full ASOF joins lose the right rows of a partition that has no left rows. They
  * become a left ASOF join that finds the number of each match, and an outer join on that number.
  */
-final class OuterAsofGuard {
+public final class OuterAsofGuard {
   private static final String TEMPLATE =
       """
-      WITH %1$s_rows AS MATERIALIZED (SELECT *, row_number() OVER () AS %1$s_row FROM right_table)
-      FROM (SELECT %2$s.*, %1$s_row AS %1$s_match FROM left_table ASOF LEFT JOIN %1$s_rows AS %3$s ON $1) AS %2$s
+      WITH %1$s_rows AS MATERIALIZED (SELECT *, row_number() OVER () AS %1$s_row FROM "$3")
+      FROM (SELECT %2$s.*, %1$s_row AS %1$s_match FROM "$2" ASOF LEFT JOIN %1$s_rows AS %3$s ON $1) AS %2$s
       %4$s JOIN %1$s_rows AS %3$s ON %1$s_match = %1$s_row
       """;
 
-  private final TreeEditor trees;
+  private final QueryEditor editor;
   private int joinCount;
 
-  OuterAsofGuard(TreeEditor trees) {
-    this.trees = trees;
+  private OuterAsofGuard(QueryEditor editor) {
+    this.editor = editor;
   }
 
-  /** Rewrites such joins in {@code table}, a part of the FROM clause of {@code select}. */
-  boolean rewriteJoins(ObjectNode select, JsonNode table) {
-    if (!hasType(table, "JOIN")) {
-      if (isOuterAsofJoin(table.path("source"))) {
-        throw createRefusal();
-      }
-      return false;
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteMatches(
+        Query.class,
+        query -> findJoin(query).isPresent(),
+        new OuterAsofGuard(editor)::rewriteJoins);
+  }
+
+  /** Returns the innermost such join in the FROM clause of {@code query}. */
+  private static Optional<JoinedTables> findJoin(Query query) {
+    return query.findOwnNodes(JoinedTables.class).stream()
+        .filter(join -> join.matching() == JoinedTables.Matching.ASOF)
+        .filter(
+            join -> join.kind() == JoinedTables.Kind.RIGHT || join.kind() == JoinedTables.Kind.FULL)
+        .findFirst();
+  }
+
+  private Query rewriteJoins(Query query) {
+    JoinedTables join = findJoin(query).orElse(null);
+    if (join == null) {
+      return query;
     }
-    boolean isLeftChanged = rewriteJoins(select, table.path("left"));
-    boolean isRightChanged = rewriteJoins(select, table.path("right"));
-    if (!isOuterAsofJoin(table)) {
-      return isLeftChanged || isRightChanged;
-    }
-    String leftName = getTableName(table.path("left"));
-    String rightName = getTableName(table.path("right"));
-    if (leftName.isEmpty() || rightName.isEmpty() || !table.hasNonNull("condition")) {
+    String leftName = join.left().getName();
+    String rightName = join.right().getName();
+    if (leftName.isEmpty()
+        || rightName.isEmpty()
+        || join.condition() == null
+        || query.findOwnNodes(Pivot.class).stream()
+            .anyMatch(pivot -> pivot.hasNode(JoinedTables.class, join::equals))) {
       throw createRefusal();
     }
     String prefix = "stagewrite_asof_" + joinCount++;
-    TreeEditor.hideColumn(select, leftName, prefix + "_match", OuterAsofGuard::createRefusal);
-    TreeEditor.hideColumn(select, rightName, prefix + "_row", OuterAsofGuard::createRefusal);
-    ObjectNode query =
-        trees.createQuery(
+    Query replacement =
+        editor.createQuery(
             TEMPLATE.formatted(
-                prefix,
-                Sql.quoteIdentifier(leftName),
-                Sql.quoteIdentifier(rightName),
-                table.path("join_type").asText()),
-            table.path("condition"));
-    JsonNode definition = query.at("/cte_map/map/0");
-    ((ObjectNode) definition.findParent("from_table")).set("from_table", table.path("right"));
-    query.withObject("/from_table/left/subquery/node/from_table").set("left", table.path("left"));
-    select.withArray("/cte_map/map").add(definition);
-    TreeEditor.replaceNode((ObjectNode) table, query.withObject("/from_table"));
-    return true;
-  }
-
-  private static boolean isOuterAsofJoin(JsonNode table) {
-    return table.path("ref_type").asText().equals("ASOF")
-        && table.path("join_type").asText().matches("RIGHT|FULL");
-  }
-
-  private static String getTableName(JsonNode table) {
-    return table.path("alias").asText(table.path("table_name").asText());
+                prefix, Sql.quoteIdentifier(leftName), Sql.quoteIdentifier(rightName), join.kind()),
+            join.condition(),
+            join.left(),
+            join.right());
+    Select select =
+        NodeMapper.replaceNode(
+            (Select) query.body(), join, ((Select) replacement.body()).from().source());
+    select =
+        TableGuards.hideColumn(select, leftName, prefix + "_match", OuterAsofGuard::createRefusal);
+    select =
+        TableGuards.hideColumn(select, rightName, prefix + "_row", OuterAsofGuard::createRefusal);
+    return rewriteJoins(
+        query
+            .withBody(editor.keepColumnNames((Select) query.body(), select))
+            .withCtes(Stream.concat(query.ctes().stream(), replacement.ctes().stream()).toList()));
   }
 
   private static StagewriteException createRefusal() {

@@ -1,20 +1,18 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.BoundPlan.containsType;
-import static dev.stagewrite.query.guard.BoundPlan.getOperand;
-import static dev.stagewrite.query.guard.BoundPlan.getResultType;
-import static dev.stagewrite.query.guard.BoundPlan.getTypeId;
-import static dev.stagewrite.query.guard.BoundPlan.isBoundCall;
-import static dev.stagewrite.query.guard.TreeEditor.getFunctionName;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.isCall;
-import static dev.stagewrite.query.guard.TreeEditor.listNodes;
-import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundExpression;
+import dev.stagewrite.query.analysis.BoundOperator;
+import dev.stagewrite.query.analysis.BoundOperator.Kind;
+import dev.stagewrite.query.analysis.BoundPlan;
+import dev.stagewrite.query.syntax.Over;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.TableSource.JoinedTables;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Refuses rare constructs that DuckDB computes wrongly, and that only the bound plan shows. */
-final class PlanRefusals {
+public final class PlanRefusals {
   /** Every decimal of this many digits has its own DOUBLE. */
   private static final int DOUBLE_DIGIT_COUNT = 15;
 
@@ -33,112 +31,100 @@ final class PlanRefusals {
 
   private PlanRefusals() {}
 
-  /** Checks {@code plan}, which was bound from {@code query}. */
-  static void checkPlan(BoundPlan plan, JsonNode query) {
-    refuseNodes(
+  public static void checkQuery(AnalysisContext context) {
+    BoundPlan plan = context.getPlan();
+    refuseExpressions(
         plan,
         PlanRefusals::comparesIntervalFields,
         "DuckDB compares intervals by their months and days first in min(x, n), max(x, n), list_distinct, list_unique, list_intersect and entropy, and inside a list or struct. Apply the function to epoch_us(x)");
-    refuseNodes(
+    refuseExpressions(
         plan,
         PlanRefusals::roundsDecimalBins,
         "histogram() with bins rounds a DECIMAL of more than 15 digits to DOUBLE in DuckDB. Cast it to at most 15 digits, or group by a CASE expression");
-    refuseNodes(
+    refuseExpressions(
         plan,
         node ->
-            hasType(node, "WINDOW_AGGREGATE")
-                && node.path("orders").isEmpty()
-                && node.path("partitions").isEmpty()
-                && node.path("end").asText().equals("CURRENT_ROW_ROWS")
-                && node.path("children")
-                    .valueStream()
-                    .anyMatch(item -> containsType(item, "ARRAY")),
+            node.form() instanceof BoundExpression.WindowCall window
+                && window.isAggregate()
+                && window.orderKeys().isEmpty()
+                && window.partitionKeys().isEmpty()
+                && window.end() == Over.BoundaryType.CURRENT_ROW_ROWS
+                && node.operands().stream().anyMatch(item -> item.type().containsType("ARRAY")),
         "A running aggregate of a fixed-size ARRAY repeats the first value in DuckDB. Cast the ARRAY to a list, or give the window an ORDER BY");
     checkRareTypes(plan);
     if (!plan.listOuterKeyScans().isEmpty()) {
-      checkCorrelations(plan, query);
+      checkCorrelations(context, plan);
     }
   }
 
   private static void checkRareTypes(BoundPlan plan) {
-    refuseNodes(
+    refuseExpressions(
         plan,
-        node -> isBoundCall(node, "prefix|suffix|ends_with") && ignoresCollation(node),
+        node -> node.isCall("prefix|suffix|ends_with") && ignoresCollation(node),
         "DuckDB ignores COLLATE in prefix(), suffix() and ends_with(). Apply lower() or strip_accents() to both arguments instead");
-    refuseNodes(
+    refuseExpressions(
         plan,
         node ->
-            isBoundCall(node, "list|array_agg")
-                && node.path("aggregate_type").asText().equals("DISTINCT")
+            node.isCall("list|array_agg")
+                && node.form() instanceof BoundExpression.AggregateCall call
+                && call.isDistinct()
                 && hasCollatedOperand(node),
         "DuckDB ignores COLLATE in list(DISTINCT x). Apply list() to a subquery with SELECT DISTINCT");
-    refuseNodes(
+    refuseExpressions(
         plan,
-        node -> isBoundCall(node, "sum") && isCast(getOperand(node, 0), "UHUGEINT", "DOUBLE"),
+        node -> node.isCall("sum") && node.getOperand(0).isCast("UHUGEINT", "DOUBLE"),
         "DuckDB sums UHUGEINT values as DOUBLE, which rounds them. Cast them to HUGEINT");
   }
 
-  private static boolean hasCollatedOperand(JsonNode call) {
-    return call.path("children")
-        .valueStream()
-        .anyMatch(
-            operand ->
-                getResultType(operand)
-                    .at("/type_info/collation")
-                    .asText()
-                    .matches("(?i).*(nocase|noaccent|nfc).*"));
+  private static boolean hasCollatedOperand(BoundExpression call) {
+    return call.operands().stream()
+        .anyMatch(operand -> operand.type().collation().matches("(?i).*(nocase|noaccent|nfc).*"));
   }
 
   /** The collation makes no difference if each operand is already in its normal form. */
-  private static boolean ignoresCollation(JsonNode call) {
+  private static boolean ignoresCollation(BoundExpression call) {
     String collations =
-        call.path("children")
-            .valueStream()
-            .map(operand -> getResultType(operand).at("/type_info/collation").asText())
+        call.operands().stream()
+            .map(operand -> operand.type().collation())
             .collect(Collectors.joining("."))
             .toLowerCase(Locale.ROOT);
     return NORMALIZERS_BY_COLLATION.entrySet().stream()
         .filter(entry -> collations.contains(entry.getKey()))
         .anyMatch(
             entry ->
-                !call.path("children")
-                    .valueStream()
+                !call.operands().stream()
                     .allMatch(operand -> isNormalized(operand, entry.getValue())));
   }
 
-  private static boolean isNormalized(JsonNode text, String normalizer) {
-    if (BoundPlan.isConstant(text)) {
-      String value = BoundPlan.getConstantText(text);
+  private static boolean isNormalized(BoundExpression text, String normalizer) {
+    if (text.isConstant()) {
+      String value = text.getConstantText();
       return normalizer.equals("lower")
           ? value.equals(value.toLowerCase(Locale.ROOT))
           : value.matches("\\p{ASCII}*");
     }
-    return isBoundCall(text, normalizer)
-        || ((isCast(text, "VARCHAR", "VARCHAR")
-                || isBoundCall(text, String.join("|", NORMALIZERS_BY_COLLATION.values())))
-            && isNormalized(getOperand(text, 0), normalizer));
+    return text.isCall(normalizer)
+        || ((text.isCast("VARCHAR", "VARCHAR")
+                || text.isCall(String.join("|", NORMALIZERS_BY_COLLATION.values())))
+            && isNormalized(text.getOperand(0), normalizer));
   }
 
-  private static boolean isCast(JsonNode node, String sourceTypeId, String targetTypeId) {
-    return hasType(node, "OPERATOR_CAST")
-        && getTypeId(node).equals(targetTypeId)
-        && getTypeId(getOperand(node, 0)).equals(sourceTypeId);
-  }
-
-  private static void checkCorrelations(BoundPlan plan, JsonNode query) {
-    if (listNodes(query).stream()
-            .filter(node -> node.path("ref_type").asText().equals("ASOF"))
+  private static void checkCorrelations(AnalysisContext context, BoundPlan plan) {
+    if (context.findNodes(JoinedTables.class).stream()
+            .filter(join -> join.matching() == JoinedTables.Matching.ASOF)
             .count()
-        > plan.findNodes(node -> hasType(node, "LOGICAL_ASOF_JOIN")).size()) {
+        > plan.getOperators().stream()
+            .filter(operator -> operator.hasKind(Kind.LOGICAL_ASOF_JOIN))
+            .count()) {
       throw StagewriteException.ofInvalidInput(
           "DuckDB ignores ASOF in a join with a correlated LATERAL subquery. Move the correlation to the ON clause");
     }
     Set<String> aggregateNames =
-        plan.findNodes(node -> hasType(node, "BOUND_AGGREGATE")).stream()
-            .map(node -> PlanJson.getFunctionName(node).replace("count_star", "count"))
+        plan.findExpressions(PlanRefusals::isAggregate).stream()
+            .map(node -> node.form().name().replace("count_star", "count"))
             .collect(Collectors.toSet());
-    if (!plan.findNodes(PlanRefusals::mayUnnestCorrelatedAggregate).isEmpty()
-        && listSubqueryNodes(query)
+    if (plan.hasOperator(PlanRefusals::mayUnnestCorrelatedAggregate)
+        && streamInnerSelects(context)
             .anyMatch(select -> unnestsUngroupedAggregate(select, aggregateNames))) {
       throw StagewriteException.ofInvalidInput(
           "In a correlated subquery, unnest() beside an aggregate over no rows is NULL in DuckDB. Select the list in the subquery, and unnest it outside");
@@ -146,72 +132,74 @@ final class PlanRefusals {
   }
 
   /** A correlated aggregate is grouped by the outer keys, or joined with them, below the unnest. */
-  private static boolean mayUnnestCorrelatedAggregate(JsonNode operator) {
-    if (!hasType(operator, "LOGICAL_UNNEST")) {
+  private static boolean mayUnnestCorrelatedAggregate(BoundOperator operator) {
+    if (!operator.hasKind(Kind.LOGICAL_UNNEST)) {
       return false;
     }
-    JsonNode input = getOperand(operator, 0);
-    while (hasType(input, "LOGICAL_UNNEST") || hasType(input, "LOGICAL_FILTER")) {
-      input = getOperand(input, 0);
+    BoundOperator input = operator;
+    while (input.hasKind(Kind.LOGICAL_UNNEST, Kind.LOGICAL_FILTER)) {
+      input = input.inputs().get(0);
     }
-    return !(hasType(input, "LOGICAL_AGGREGATE_AND_GROUP_BY") && input.path("groups").isEmpty())
-        && input.findValuesAsText("type").contains("BOUND_AGGREGATE");
+    return !(input.detail() instanceof BoundOperator.Grouping grouping && grouping.keys().isEmpty())
+        && input.findNodes(BoundExpression.class).stream().anyMatch(PlanRefusals::isAggregate);
+  }
+
+  private static boolean isAggregate(BoundExpression node) {
+    return node.form() instanceof BoundExpression.AggregateCall;
   }
 
   /**
-   * Returns the nodes below subquery expressions and right sides of joins, which can be correlated.
+   * Returns the SELECTs in subquery expressions and right sides of joins, which can be correlated.
    */
-  private static Stream<ObjectNode> listSubqueryNodes(JsonNode query) {
-    return listNodes(query).stream()
-        .filter(node -> node.has("subquery_type") || hasType(node, "JOIN"))
-        .flatMap(
-            node -> listNodes(node.path(hasType(node, "JOIN") ? "right" : "subquery")).stream());
+  private static Stream<Select> streamInnerSelects(AnalysisContext context) {
+    return Stream.<SqlNode>concat(
+            context.findNodes(Subquery.class).stream().map(Subquery::query),
+            context.findNodes(JoinedTables.class).stream().map(JoinedTables::right))
+        .flatMap(node -> node.findNodes(Select.class).stream());
   }
 
-  private static boolean unnestsUngroupedAggregate(JsonNode select, Set<String> aggregateNames) {
-    if (!hasType(select, "SELECT_NODE") || !select.path("group_expressions").isEmpty()) {
-      return false;
-    }
-    List<ObjectNode> calls =
-        listOwnNodes(select.path("select_list")).stream()
-            .filter(node -> hasType(node, "FUNCTION"))
-            .toList();
+  private static boolean unnestsUngroupedAggregate(Select select, Set<String> aggregateNames) {
+    Predicate<SqlExpression> isAggregate =
+        node ->
+            node instanceof Call call
+                && call.over() == null
+                && aggregateNames.contains(call.getName().replace("count_star", "count"));
+    List<Call> calls = select.findItemNodes(Call.class);
     // The unnest of a bare aggregate has no rows if that is NULL, which is right.
-    return calls.stream()
-            .filter(call -> isCall(call, "unnest", "unlist"))
-            .anyMatch(
-                call ->
-                    !aggregateNames.contains(getFunctionName(call.at("/arguments/0/expression"))))
+    return select.groupBy().keys().isEmpty()
+        && calls.stream().anyMatch(isAggregate)
         && calls.stream()
             .anyMatch(
                 call ->
-                    aggregateNames.contains(getFunctionName(call).replace("count_star", "count")));
+                    call.isCall("unnest", "unlist")
+                        && call.listOperands().stream().noneMatch(isAggregate));
   }
 
-  private static boolean comparesIntervalFields(JsonNode call) {
-    JsonNode key = getOperand(call, isBoundCall(call, "arg_?(min|max).*|(min|max)_by") ? 1 : 0);
-    if (!call.has("qname") || !containsType(key, "INTERVAL")) {
+  private static boolean comparesIntervalFields(BoundExpression call) {
+    if (call.operands().isEmpty()) {
       return false;
     }
-    boolean hasSeveralOperands = call.path("children").size() > 1;
-    return isBoundCall(call, "(list|array)_(distinct|unique|intersect)|entropy")
-        || (getTypeId(key).equals("INTERVAL")
-            ? isBoundCall(call, "min|max") && hasSeveralOperands
-            : isBoundCall(call, "(arg_?)?(min|max)(_by|_null.*)?")
-                || (isBoundCall(call, "least|greatest") && hasSeveralOperands));
+    BoundExpression key = call.getOperand(call.isCall("arg_?(min|max).*|(min|max)_by") ? 1 : 0);
+    if (!key.type().containsType("INTERVAL")) {
+      return false;
+    }
+    boolean hasSeveralOperands = call.operands().size() > 1;
+    return call.isCall("(list|array)_(distinct|unique|intersect)|entropy")
+        || (key.type().hasId("INTERVAL")
+            ? call.isCall("min|max") && hasSeveralOperands
+            : call.isCall("(arg_?)?(min|max)(_by|_null.*)?")
+                || (call.isCall("least|greatest") && hasSeveralOperands));
   }
 
-  private static boolean roundsDecimalBins(JsonNode call) {
-    JsonNode value = getOperand(call, 0);
-    return isBoundCall(call, "histogram(_exact)?")
-        && call.path("children").size() == 2
-        && hasType(value, "OPERATOR_CAST")
-        && getTypeId(value).equals("DOUBLE")
-        && getResultType(getOperand(value, 0)).at("/type_info/width").asInt() > DOUBLE_DIGIT_COUNT;
+  private static boolean roundsDecimalBins(BoundExpression call) {
+    return call.isCall("histogram(_exact)?")
+        && call.operands().size() == 2
+        && call.getOperand(0).isCast("DECIMAL", "DOUBLE")
+        && call.getOperand(0).getOperand(0).type().precision() > DOUBLE_DIGIT_COUNT;
   }
 
-  static void refuseNodes(BoundPlan plan, Predicate<JsonNode> filter, String message) {
-    if (!plan.findNodes(filter).isEmpty()) {
+  static void refuseExpressions(BoundPlan plan, Predicate<BoundExpression> filter, String message) {
+    if (plan.hasExpression(filter)) {
       throw StagewriteException.ofInvalidInput("%s", message);
     }
   }

@@ -1,9 +1,14 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.relation.AggregateCall;
-import java.util.Locale;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.OrderSensitiveAggregate;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.Over;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -11,7 +16,7 @@ import java.util.regex.Pattern;
  * For that frame alone, DuckDB searches the frame's end with an uninitialized hint, and can omit
  * rows (journal/speed-change-check.md).
  */
-final class RangeFrameGuard {
+public final class RangeFrameGuard {
   /** These read the frame only if they have an ORDER BY among their arguments. */
   private static final Pattern FRAMELESS_FUNCTIONS =
       Pattern.compile(
@@ -25,38 +30,42 @@ final class RangeFrameGuard {
 
   private RangeFrameGuard() {}
 
-  /** Returns whether it changed {@code node}. */
-  static boolean rewriteNode(ObjectNode node) {
-    if (!node.path("start").asText().equals("UNBOUNDED_PRECEDING")
-        || !node.path("end").asText().equals("EXPR_PRECEDING_RANGE")
-        || node.path("orders").size() != 1) {
-      return false;
-    }
-    String function = node.path("function_name").asText().toLowerCase(Locale.ROOT);
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    return new QueryEditor(context)
+        .rewriteMatches(
+            Call.class, RangeFrameGuard::hasDefectiveFrame, RangeFrameGuard::reverseFrame);
+  }
+
+  private static boolean hasDefectiveFrame(Call call) {
+    Over over = call.over();
+    return over != null
+        && over.start().type() == Over.BoundaryType.UNBOUNDED_PRECEDING
+        && over.end().type() == Over.BoundaryType.EXPR_PRECEDING_RANGE
+        && over.orderKeys().size() == 1
+        && !(call.orderKeys().isEmpty() && FRAMELESS_FUNCTIONS.matcher(call.getName()).matches());
+  }
+
+  private static Call reverseFrame(Call call) {
+    String function = call.getName();
     if (ORDER_SENSITIVE_MACROS.matcher(function).matches()) {
       throw StagewriteException.ofInvalidInput(
           "DuckDB can compute a wrong %s() over RANGE BETWEEN UNBOUNDED PRECEDING AND ... PRECEDING. Use list() over that frame, and convert its result",
           function);
     }
-    if (node.path("arg_orders").isEmpty()) {
-      if (FRAMELESS_FUNCTIONS.matcher(function).matches()) {
-        return false;
-      }
-      boolean isOrderSensitive =
-          VALUE_FUNCTIONS.matcher(function).matches()
-              || AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(function);
-      if (isOrderSensitive && !node.path("distinct").asBoolean()) {
-        node.set("arg_orders", node.get("orders").deepCopy());
-      }
-    }
-    ObjectNode order = (ObjectNode) node.path("orders").get(0);
-    order.put("type", TreeEditor.hasType(order, "DESCENDING") ? "ASCENDING" : "DESCENDING");
-    order.put(
-        "null_order",
-        order.path("null_order").asText().endsWith("FIRST") ? "NULLS LAST" : "NULLS FIRST");
-    node.put("start", "EXPR_FOLLOWING_RANGE").put("end", "UNBOUNDED_FOLLOWING");
-    node.set("start_expr", node.get("end_expr"));
-    node.putNull("end_expr");
-    return true;
+    Over over = requireNonNull(call.over());
+    boolean followsFrameOrder =
+        call.orderKeys().isEmpty()
+            && !call.isDistinct()
+            && (VALUE_FUNCTIONS.matcher(function).matches()
+                || OrderSensitiveAggregate.NAMES.contains(function));
+    return call.withOrderKeys(followsFrameOrder ? over.orderKeys() : call.orderKeys())
+        .withOver(
+            new Over(
+                over.partitionKeys(),
+                List.of(over.orderKeys().get(0).reverseOrder()),
+                new Over.Bound(Over.BoundaryType.EXPR_FOLLOWING_RANGE, over.end().offset()),
+                new Over.Bound(Over.BoundaryType.UNBOUNDED_FOLLOWING, null),
+                over.exclusion(),
+                over.ignoresNulls()));
   }
 }

@@ -1,13 +1,26 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.PhysicalPlan;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.PositionalReference;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.TableSource.JoinedTables;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -21,16 +34,13 @@ public final class RangeJoinGuard {
   private static final String SEMI_JOIN_TEMPLATE =
       """
       FROM (SELECT * EXCLUDE (%1$s) FROM (SELECT DISTINCT ON (%1$s) %2$s.*
-        FROM (SELECT *, row_number() OVER () AS %1$s FROM wrapped) AS %2$s JOIN other ON $1)) AS %2$s""";
+        FROM (SELECT *, row_number() OVER () AS %1$s FROM "$2") AS %2$s JOIN "$3" AS %3$s ON $1)) AS %2$s""";
 
   /** The optimizer would turn a plain IS NULL back into an anti-join. */
   private static final String ANTI_JOIN_TEMPLATE =
       """
-      FROM (SELECT %2$s.* FROM other LEFT JOIN (SELECT *, true AS %1$s FROM wrapped) AS %3$s ON $1
+      FROM (SELECT %2$s.* FROM "$2" AS %2$s LEFT JOIN (SELECT *, true AS %1$s FROM "$3") AS %3$s ON $1
         WHERE NOT coalesce(%1$s, false)) AS %2$s""";
-
-  private static final Pattern COMPARISON_PATTERN =
-      Pattern.compile("[\\w#]+ (<|<=|>|>=|!=|<>|IS DISTINCT FROM) [\\w#]+");
 
   private static final Pattern JOIN_KEYWORD_PATTERN = Pattern.compile("(?i)\\b(SEMI|ANTI)\\b");
 
@@ -45,22 +55,26 @@ public final class RangeJoinGuard {
       return sql;
     }
     engine.setNestedLoopThreshold(0);
-    long faultyCount = countFaultyJoins(PlanJson.explainSql(engine, Sql.formatSubquery(sql)));
+    long faultyCount = countFaultyJoins(engine, sql);
     if (faultyCount == 0) {
       return sql;
     }
-    TreeEditor trees = new TreeEditor(engine);
-    ObjectNode query = trees.parseQuery(sql);
-    List<ObjectNode> joins =
-        TreeEditor.listNodes(query).stream().filter(RangeJoinGuard::isReplaceable).toList();
-    trees.keepColumnNames(query, joins);
+    AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
+    QueryEditor editor = new QueryEditor(context);
+    Deque<FromItem> targets = new ArrayDeque<>();
     String result = sql;
-    for (ObjectNode join : joins) {
-      ObjectNode original = join.objectNode().setAll(join);
-      join.removeAll().setAll(createReplacement(trees, original));
+    for (FromItem table :
+        context.findNodes(FromItem.class).stream().filter(RangeJoinGuard::isReplaceable).toList()) {
+      targets.push(table);
       try {
-        String candidate = trees.formatQuery(query) + "\n";
-        long count = countFaultyJoins(PlanJson.explainSql(engine, Sql.formatSubquery(candidate)));
+        String candidate =
+            editor
+                .rewriteTargets(
+                    FromItem.class,
+                    targets,
+                    target -> createReplacement(editor, (JoinedTables) target.source()))
+                .getSql();
+        long count = countFaultyJoins(engine, candidate);
         if (count < faultyCount) {
           faultyCount = count;
           result = candidate;
@@ -72,75 +86,49 @@ public final class RangeJoinGuard {
           throw e;
         }
       }
-      join.removeAll().setAll(original);
+      targets.pop();
     }
     return result;
   }
 
   /** The condition must not see the added column, through a star or a whole row. */
-  private static boolean isReplaceable(JsonNode join) {
-    List<String> names = List.of(getName(join, "left"), getName(join, "right"));
-    return join.path("join_type").asText().matches("SEMI|ANTI")
-        && join.path("ref_type").asText("REGULAR").equals("REGULAR")
-        && join.hasNonNull("condition")
-        && !join.has("alias")
-        && !join.has("sample")
-        && !TreeEditor.hasType(join.path("left"), "JOIN")
-        && !TreeEditor.hasType(join.path("right"), "JOIN")
-        && TreeEditor.listNodes(join.path("condition")).stream()
-            .noneMatch(
+  private static boolean isReplaceable(FromItem table) {
+    if (!(table.source() instanceof JoinedTables join) || join.condition() == null) {
+      return false;
+    }
+    List<String> names = List.of(getName(join.left(), "left"), getName(join.right(), "right"));
+    return (join.kind() == JoinedTables.Kind.SEMI || join.kind() == JoinedTables.Kind.ANTI)
+        && join.matching() == JoinedTables.Matching.REGULAR
+        && table.alias().isEmpty()
+        && table.sample() == null
+        && table.listTables().size() == 2
+        && !join.condition()
+            .hasNode(
+                SqlExpression.class,
                 node ->
-                    node.path("class").asText().matches("STAR|POSITIONAL_REFERENCE")
+                    node instanceof Star
+                        || node instanceof PositionalReference
                         || names.stream()
-                            .anyMatch(TreeEditor.getColumnName(node)::equalsIgnoreCase));
+                            .anyMatch(Expressions.getColumnName(node)::equalsIgnoreCase));
   }
 
-  private static String getName(JsonNode join, String side) {
-    String name = TableGuards.getTableName(join.path(side));
-    return name.isEmpty() ? "stagewrite_" + side : name;
+  private static String getName(FromItem table, String side) {
+    return table.getName().isEmpty() ? "stagewrite_" + side : table.getName();
   }
 
-  private static ObjectNode createReplacement(TreeEditor trees, JsonNode join) {
-    boolean isSemiJoin = join.path("join_type").asText().equals("SEMI");
-    ObjectNode replacement =
-        trees
-            .createQuery(
-                (isSemiJoin ? SEMI_JOIN_TEMPLATE : ANTI_JOIN_TEMPLATE)
-                    .formatted(
-                        "stagewrite_match",
-                        Sql.quoteIdentifier(getName(join, "left")),
-                        Sql.quoteIdentifier(getName(join, "right"))),
-                join.path("condition"))
-            .withObject("/from_table");
-    ObjectNode newJoin =
-        replacement.withObject(
-            isSemiJoin
-                ? "/subquery/node/from_table/subquery/node/from_table"
-                : "/subquery/node/from_table");
-    String wrappedSide = isSemiJoin ? "left" : "right";
-    String otherSide = isSemiJoin ? "right" : "left";
-    newJoin
-        .withObject("/" + wrappedSide + "/subquery/node")
-        .set("from_table", join.path(wrappedSide));
-    newJoin.set(
-        otherSide,
-        join.path(otherSide).<ObjectNode>deepCopy().put("alias", getName(join, otherSide)));
-    return replacement;
+  private static FromItem createReplacement(QueryEditor editor, JoinedTables join) {
+    String template =
+        (join.kind() == JoinedTables.Kind.SEMI ? SEMI_JOIN_TEMPLATE : ANTI_JOIN_TEMPLATE)
+            .formatted(
+                "stagewrite_match",
+                Sql.quoteIdentifier(getName(join.left(), "left")),
+                Sql.quoteIdentifier(getName(join.right(), "right")));
+    Query query =
+        editor.createQuery(template, requireNonNull(join.condition()), join.left(), join.right());
+    return ((Select) query.body()).from();
   }
 
-  /** {@code plan} must be planned with range joins for inputs of every size. */
-  static long countFaultyJoins(JsonNode plan) {
-    return PlanJson.listObjects(plan).stream()
-        .filter(operator -> operator.path("name").asText().equals("IE_JOIN"))
-        .map(operator -> operator.path("extra_info"))
-        .filter(join -> !join.path("Join Type").asText().matches("INNER|LEFT|RIGHT|FULL|OUTER"))
-        .filter(
-            join ->
-                join.path("Conditions")
-                    .valueStream()
-                    .skip(2)
-                    .anyMatch(
-                        condition -> !COMPARISON_PATTERN.matcher(condition.asText()).matches()))
-        .count();
+  private static long countFaultyJoins(Engine engine, String sql) {
+    return new PhysicalPlan(engine, Sql.formatSubquery(sql)).getFaultyJoinCount();
   }
 }

@@ -1,46 +1,51 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.getColumnName;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Collate;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.PositionalReference;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
 import java.util.stream.Stream;
 
 /** Refuses the sort keys for which DuckDB counts an unnested struct as one column. */
-final class StructUnnestRefusals {
+public final class StructUnnestRefusals {
   private StructUnnestRefusals() {}
 
-  /** Checks {@code plan}, which was bound from {@code query}. */
-  static void checkPlan(BoundPlan plan, JsonNode query) {
+  public static void checkQuery(AnalysisContext context) {
     // The binder replaces the unnest by one call for each field.
-    if (!plan.findNodes(
-                node ->
-                    BoundPlan.isBoundCall(node, "struct_extract(_at)?")
-                        && !BoundPlan.hasLocation(node))
-            .isEmpty()
-        && TreeEditor.listNodes(query).stream()
-            .anyMatch(
-                node -> QueryGuards.listSortKeys(node).anyMatch(key -> isMisread(key, node)))) {
+    if (context
+            .getPlan()
+            .hasExpression(node -> !node.span().isKnown() && node.isCall("struct_extract(_at)?"))
+        && context.hasNode(
+            Query.class,
+            query -> query.listSortKeys().stream().anyMatch(key -> isMisread(key, query)))) {
       throw StagewriteException.ofInvalidInput(
           "After unnest() of a struct, DuckDB sorts by another column for a name with COLLATE, or for an expression of a UNION. Put the SELECT in a subquery, and sort outside it");
     }
   }
 
-  private static boolean isMisread(JsonNode key, JsonNode query) {
-    JsonNode operand = hasType(key, "COLLATE") ? key.path("child") : key;
-    boolean isName = operand.path("column_names").size() == 1;
-    String name = getColumnName(operand);
-    if (hasType(query, "SELECT_NODE")) {
-      return hasType(key, "COLLATE")
+  private static boolean isMisread(SqlExpression key, Query query) {
+    SqlExpression operand = key instanceof Collate collate ? collate.operand() : key;
+    boolean isName = operand instanceof ColumnReference column && column.path().size() == 1;
+    String name = Expressions.getColumnName(operand);
+    if (query.body() instanceof Select) {
+      return key instanceof Collate
           && isName
           && listShiftedItems(query)
               .anyMatch(
                   item ->
-                      hasType(item, "STAR")
-                          || item.path("alias").asText(getColumnName(item)).equalsIgnoreCase(name));
+                      item.expression() instanceof Star || getName(item).equalsIgnoreCase(name));
     }
-    if (operand.path("class").asText().matches("CONSTANT|POSITIONAL_REFERENCE|STAR")) {
+    if (operand instanceof Literal
+        || operand instanceof PositionalReference
+        || operand instanceof Star) {
       return false;
     }
     // The name of a result column is resolved after the expansion.
@@ -48,22 +53,22 @@ final class StructUnnestRefusals {
         .anyMatch(
             item ->
                 !isName
-                    || (getColumnName(item).equalsIgnoreCase(name)
-                        && !item.path("alias").asText(name).equalsIgnoreCase(name)));
+                    || (Expressions.getColumnName(item.expression()).equalsIgnoreCase(name)
+                        && !getName(item).equalsIgnoreCase(name)));
+  }
+
+  private static String getName(Item item) {
+    return item.alias().isEmpty() ? Expressions.getColumnName(item.expression()) : item.alias();
   }
 
   /** Returns the select items after an unnest, in every branch of a set operation. */
-  private static Stream<JsonNode> listShiftedItems(JsonNode query) {
-    return Stream.concat(
-        query
-            .path("select_list")
-            .valueStream()
-            .dropWhile(item -> !TreeEditor.isCall(item, "unnest", "unlist"))
-            .skip(1),
-        Stream.concat(
-                query.path("children").valueStream(),
-                Stream.of(query.path("left"), query.path("right")))
-            .filter(TreeEditor::isQuery)
-            .flatMap(StructUnnestRefusals::listShiftedItems));
+  private static Stream<Item> listShiftedItems(Query query) {
+    return query.body() instanceof Select select
+        ? select.items().stream()
+            .dropWhile(item -> !item.expression().isCall("unnest", "unlist"))
+            .skip(1)
+        : query.body().listChildren().stream()
+            .filter(Query.class::isInstance)
+            .flatMap(branch -> listShiftedItems((Query) branch));
   }
 }

@@ -1,16 +1,16 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.query.analysis.PlanJson;
-import dev.stagewrite.query.analysis.SelectStatement;
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
-import java.util.List;
-import java.util.Map;
-import java.util.StringJoiner;
-import java.util.regex.Pattern;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundExpression;
+import dev.stagewrite.query.analysis.BoundType;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,102 +19,60 @@ import java.util.stream.IntStream;
  * TIMESTAMP. DuckDB's implicit cast ignores the time zone, and its plan cannot be exported.
  */
 public final class SubqueryCastGuard {
-  private static final Pattern CANDIDATE_PATTERN = Pattern.compile("(?i)\\b(IN|ANY|SOME|ALL)\\b");
-
   private SubqueryCastGuard() {}
 
-  /**
-   * Applies {@link NanosecondCastGuard} too. Returns {@code sql} itself if it has no such
-   * comparison, or does not bind to {@code inputs}.
-   */
-  public static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    return castSubqueries(engine, NanosecondCastGuard.rewriteSql(engine, sql, inputs), inputs);
-  }
-
-  private static String castSubqueries(
-      Engine engine, String sql, Map<String, List<Column>> inputs) {
-    if (!CANDIDATE_PATTERN.matcher(sql).find()) {
-      return sql;
-    }
-    TreeEditor trees = new TreeEditor(engine);
-    ObjectNode query = trees.parseQuery(sql);
-    List<ObjectNode> comparisons = listComparisons(query);
-    long castCount =
-        comparisons.isEmpty()
-            ? 0
-            : countImplicitCasts(bindSql(engine, SelectStatement.parse(engine, sql).sql(), inputs));
-    if (castCount == 0) {
-      return sql;
-    }
-    keepColumnNames(trees, query);
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    IdentityHashMap<SqlExpression, Set<Integer>> castIndexes = new IdentityHashMap<>();
+    AnalysisContext result = context;
     // The bound plan does not locate its casts in the text, so each subquery column is tried.
-    for (ObjectNode comparison : comparisons) {
-      ObjectNode subquery = comparison.withObject("/subquery");
-      JsonNode operand = comparison.path("child");
-      int columnCount = TreeEditor.isCall(operand, "row") ? operand.path("arguments").size() : 1;
-      for (int index = 0; index < columnCount && castCount > 0; index++) {
-        JsonNode original = subquery.get("node");
-        ObjectNode wrapper = trees.createQuery(formatWrapper(columnCount, index));
-        wrapper.withObject("/from_table/subquery").set("node", original);
-        subquery.set("node", wrapper);
-        JsonNode plan = bindSql(engine, trees.formatQuery(query), inputs);
-        if (plan.path("error").asBoolean() || countImplicitCasts(plan) >= castCount) {
-          subquery.set("node", original);
+    for (Subquery subquery : context.findNodes(Subquery.class)) {
+      for (int index = 0;
+          index < countColumns(subquery) && countImplicitCasts(result) > 0;
+          index++) {
+        Set<Integer> indexes = castIndexes.computeIfAbsent(subquery, unused -> new HashSet<>());
+        indexes.add(index);
+        AnalysisContext candidate =
+            editor.rewriteEntries(
+                castIndexes, (node, columns) -> castColumns(editor, (Subquery) node, columns));
+        if (candidate.tryBind().isValid()
+            && countImplicitCasts(candidate) < countImplicitCasts(result)) {
+          result = candidate;
         } else {
-          castCount = countImplicitCasts(plan);
+          indexes.remove(index);
         }
       }
     }
-    return trees.formatQuery(query) + "\n";
+    return result;
   }
 
-  /** DuckDB cannot serialize a Parquet scan, so a CTE of one row replaces each input. */
-  static JsonNode bindSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    StringJoiner tables = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
-    inputs.forEach(
-        (name, columns) ->
-            tables.add(
-                Sql.quoteIdentifier(name)
-                    + columns.stream()
-                        .map(
-                            column ->
-                                "NULL::"
-                                    + column.type()
-                                    + " AS "
-                                    + Sql.quoteIdentifier(column.name()))
-                        .collect(Collectors.joining(", ", " AS (SELECT ", ")"))));
-    return PlanJson.bindSql(engine, tables + "FROM (" + sql + ")");
-  }
-
-  private static List<ObjectNode> listComparisons(JsonNode root) {
-    return TreeEditor.listNodes(root).stream()
-        .filter(node -> node.path("subquery_type").asText().equals("ANY"))
-        .toList();
-  }
-
-  private static void keepColumnNames(TreeEditor trees, JsonNode query) {
-    // An outer name must not contain the alias of an inner item.
-    for (JsonNode node : PlanJson.listObjects(query)) {
-      for (JsonNode item : node.path("select_list")) {
-        if (item.path("alias").asText().isEmpty()
-            && !TreeEditor.hasType(item, "STAR")
-            && !listComparisons(item).isEmpty()) {
-          ((ObjectNode) item).put("alias", trees.formatExpression(item));
-        }
-      }
+  /** Returns the number of columns that are compared with an operand. */
+  private static int countColumns(Subquery subquery) {
+    if (subquery.operand() instanceof Call call && call.isCall("row")) {
+      return call.arguments().size();
     }
+    return subquery.operand() == null ? 0 : 1;
   }
 
-  private static String formatWrapper(int columnCount, int castIndex) {
-    return IntStream.range(0, columnCount)
-        .mapToObj(index -> "#" + (index + 1) + (index == castIndex ? "::TIMESTAMPTZ" : ""))
-        .collect(Collectors.joining(", ", "SELECT ", " FROM (SELECT 1)"));
+  private static Subquery castColumns(QueryEditor editor, Subquery subquery, Set<Integer> indexes) {
+    String template =
+        IntStream.range(0, countColumns(subquery))
+            .mapToObj(index -> "#" + (index + 1) + (indexes.contains(index) ? "::TIMESTAMPTZ" : ""))
+            .collect(Collectors.joining(", ", "SELECT ", " FROM \"$1\""));
+    return indexes.isEmpty()
+        ? subquery
+        : NodeMapper.replaceNode(
+            subquery, subquery.query(), editor.createQuery(template, subquery.query()));
   }
 
-  private static long countImplicitCasts(JsonNode plan) {
-    return PlanJson.listObjects(plan).stream()
-        .filter(node -> node.at("/function_data/is_default_cast").asBoolean())
-        .filter(node -> node.at("/return_type/id").asText().equals("TIMESTAMP WITH TIME ZONE"))
-        .count();
+  private static int countImplicitCasts(AnalysisContext context) {
+    return context
+        .getPlan()
+        .findExpressions(
+            node ->
+                node.form() instanceof BoundExpression.Conversion cast
+                    && cast.isDefault()
+                    && node.type().hasId(BoundType.TIMESTAMPTZ))
+        .size();
   }
 }

@@ -1,11 +1,18 @@
 package dev.stagewrite.query.guard;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.query.analysis.PlanJson;
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.query.analysis.AnalysisContext;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.SqlParser;
+import dev.stagewrite.query.syntax.SyntaxPrinter;
+import dev.stagewrite.query.syntax.TableSource.DerivedTable;
+import dev.stagewrite.query.syntax.TableSource.Show;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,25 +34,28 @@ public final class SummarizeExpander {
   /** Returns {@code sql} itself, without reading {@code inputs}, if it has no SUMMARIZE. */
   public static String rewriteSql(
       Engine engine, String sql, Supplier<Map<String, List<Column>>> inputs) {
-    if (!PlanJson.parseSql(engine, sql).findValuesAsText("show_type").contains("SUMMARY")) {
-      return sql;
-    }
-    TreeEditor trees = new TreeEditor(engine);
-    ObjectNode query = trees.parseQuery(sql);
-    for (ObjectNode node : TreeEditor.listNodes(query)) {
-      if (node.path("show_type").asText().equals("SUMMARY") && node.has("query")) {
-        String source = SelectStatement.parse(engine, trees.formatQuery(node.path("query"))).sql();
-        List<Column> columns =
-            BoundPlan.useEmptyTables(
-                engine, inputs.get(), () -> engine.describeQuery(Sql.formatSubquery(source)));
-        TreeEditor.replaceNode(
-            node,
-            trees
-                .parseQuery("FROM (SELECT %s FROM (%s))".formatted(formatItems(columns), source))
-                .withObject("/from_table"));
-      }
-    }
-    return trees.formatQuery(query);
+    AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
+    return new QueryEditor(context)
+        .rewriteMatches(
+            Show.class,
+            show -> show.kind() == Show.Kind.SUMMARY && show.query() != null,
+            show -> {
+              // The printed tree no longer shows what the parser misread.
+              ParserRefusals.checkText(context);
+              return expandSummary(engine, requireNonNull(show.query()), inputs.get());
+            })
+        .getSql();
+  }
+
+  private static DerivedTable expandSummary(
+      Engine engine, Query query, Map<String, List<Column>> inputs) {
+    String source = SelectStatement.parse(engine, SyntaxPrinter.formatQuery(engine, query)).sql();
+    List<Column> columns =
+        AnalysisContext.useEmptyTables(
+            engine, source, inputs, context -> engine.describeQuery(Sql.formatSubquery(source)));
+    return new DerivedTable(
+        SqlParser.parseQuery(
+            engine, "SELECT %s FROM (%s)".formatted(formatItems(columns), source)));
   }
 
   private static String formatItems(List<Column> columns) {

@@ -1,115 +1,156 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.getFunctionName;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.listOwnNodes;
-import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.Sample;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.PositionalReference;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.TableSource.JoinedTables;
+import dev.stagewrite.query.syntax.TableSource.NoTable;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** Replaces a table of a FROM clause by a subquery, for samples and for {@code count(t.*)}. */
-final class TableGuards {
-  private final TreeEditor trees;
-  private int markerCount;
+public final class TableGuards {
+  private static final Set<JoinedTables.Kind> OUTER_JOIN_KINDS =
+      Set.of(JoinedTables.Kind.LEFT, JoinedTables.Kind.RIGHT, JoinedTables.Kind.FULL);
 
-  TableGuards(TreeEditor trees) {
-    this.trees = trees;
-  }
-
-  /** Rewrites {@code node}, a SELECT or a table, in place, and returns whether it changed. */
-  boolean rewriteNode(ObjectNode node) {
-    boolean isChanged = rewriteSample(node);
-    return (hasType(node, "SELECT_NODE") && rewriteRowCounts(node)) || isChanged;
-  }
+  private TableGuards() {}
 
   /** DuckDB's reservoir favours early rows if it is small, or if its input has small chunks. */
-  private boolean rewriteSample(ObjectNode node) {
-    JsonNode sample = node.path("sample");
-    JsonNode table = hasType(node, "SELECT_NODE") ? node.path("from_table") : node;
-    if (!sample.path("method").asText().equalsIgnoreCase("reservoir")
-        || sample.path("is_percentage").asBoolean()
-        || hasType(table, "EMPTY")) {
-      return false;
-    }
-    if (hasType(table, "JOIN")) {
+  public static AnalysisContext rewriteSamples(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteNodes(
+        SqlNode.class,
+        (original, node) -> {
+          if (node instanceof FromItem table
+              && table.sample() != null
+              && countsRows(table.sample())) {
+            return sampleTable(editor, table.withoutSample(), table.sample());
+          }
+          return (node instanceof Select select
+                  && select.sample() != null
+                  && countsRows(select.sample())
+                  && !(select.from().source() instanceof NoTable))
+              ? select.withoutSample().withFrom(sampleTable(editor, select.from(), select.sample()))
+              : node;
+        });
+  }
+
+  private static boolean countsRows(Sample sample) {
+    return sample.method().equalsIgnoreCase("reservoir") && !sample.isPercentage();
+  }
+
+  private static FromItem sampleTable(QueryEditor editor, FromItem table, Sample sample) {
+    if (table.source() instanceof JoinedTables) {
       throw StagewriteException.ofInvalidInput(
           "A sample of n rows of a join favours early rows in DuckDB; use ORDER BY random() LIMIT n, or put the join in a subquery");
     }
-    node.remove("sample");
-    wrapTable(
-        (ObjectNode) table,
-        "FROM original ORDER BY %s LIMIT %d"
-            .formatted(
-                sample.path("repeatable").asBoolean()
-                    ? "hash(row_number() OVER (), " + sample.path("seed").asLong() + ")"
-                    : "random()",
-                sample.at("/sample_size/value").asLong()));
-    return true;
+    return editor.createTable(
+        table.getName(),
+        "FROM \"$1\" ORDER BY %s LIMIT $2"
+            .formatted(sample.isRepeatable() ? "hash(row_number() OVER (), $3)" : "random()"),
+        table,
+        Literal.ofInteger(sample.size().longValue()),
+        Literal.ofInteger(sample.seed()));
   }
 
   /** Above an outer join, DuckDB takes a row whose columns are all NULL for a missing one. */
-  private boolean rewriteRowCounts(ObjectNode select) {
-    List<ObjectNode> nodes = listOwnNodes(select);
-    if (nodes.stream()
-        .noneMatch(node -> node.path("join_type").asText().matches("LEFT|RIGHT|FULL"))) {
-      return false;
+  public static AnalysisContext rewriteRowCounts(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    AtomicInteger markerCount = new AtomicInteger();
+    return editor.rewriteMatches(
+        Query.class,
+        query ->
+            query.findOwnNodes(JoinedTables.class).stream()
+                .anyMatch(join -> OUTER_JOIN_KINDS.contains(join.kind())),
+        query -> replaceCountedStars(editor, query, markerCount));
+  }
+
+  private static Query replaceCountedStars(
+      QueryEditor editor, Query query, AtomicInteger markerCount) {
+    List<Star> stars =
+        query.findOwnNodes(Call.class).stream()
+            .filter(call -> !call.isDistinct())
+            .flatMap(call -> call.findCountedStar().stream())
+            .filter(star -> !star.tableName().isEmpty())
+            .toList();
+    if (stars.isEmpty()) {
+      return query;
     }
-    Map<String, List<ObjectNode>> starsByTable =
-        nodes.stream()
-            .filter(
-                node -> getFunctionName(node).equals("count") && !node.path("distinct").asBoolean())
-            .flatMap(call -> listArguments(call).stream())
-            .filter(star -> star.has("relation_name") && !star.path("columns").asBoolean())
-            .map(ObjectNode.class::cast)
-            .collect(
-                Collectors.groupingBy(
-                    star -> star.path("relation_name").asText().toLowerCase(Locale.ROOT)));
-    starsByTable.forEach(
-        (name, stars) -> {
-          StagewriteException refusal =
-              StagewriteException.ofInvalidInput(
-                  "In this query, DuckDB's count(%s.*) omits rows whose columns are all NULL; count a column that is never NULL",
-                  name);
-          ObjectNode table =
-              listTables(select.path("from_table"))
-                  .filter(candidate -> getTableName(candidate).equalsIgnoreCase(name))
-                  .findFirst()
-                  .orElseThrow(() -> refusal);
-          String marker = "stagewrite_row_" + markerCount++;
-          trees.keepColumnNames(select, stars);
-          stars.forEach(star -> trees.replaceExpression(star, marker));
-          TreeEditor.hideColumn(select, name, marker, () -> refusal);
-          wrapTable(table, "SELECT *, true AS " + marker + " FROM original");
-        });
-    return !starsByTable.isEmpty();
+    String name = stars.get(0).tableName();
+    Supplier<StagewriteException> refusal =
+        () ->
+            StagewriteException.ofInvalidInput(
+                "In this query, DuckDB's count(%s.*) omits rows whose columns are all NULL; count a column that is never NULL",
+                name);
+    Select select = (Select) query.body();
+    FromItem table =
+        select.from().listTables().stream()
+            .filter(candidate -> candidate.getName().equalsIgnoreCase(name))
+            .findFirst()
+            .orElseThrow(refusal);
+    String marker = "stagewrite_row_" + markerCount.getAndIncrement();
+    IdentityHashMap<SqlNode, SqlNode> replacements = new IdentityHashMap<>();
+    replacements.put(
+        table,
+        editor.createTable(table.getName(), "SELECT *, true AS " + marker + " FROM \"$1\"", table));
+    stars.stream()
+        .filter(star -> star.tableName().equalsIgnoreCase(name))
+        .forEach(star -> replacements.put(star, new ColumnReference(marker)));
+    Query result = NodeMapper.replaceNodes(query, replacements);
+    Select newSelect = hideColumn((Select) result.body(), name, marker, refusal);
+    return replaceCountedStars(
+        editor, result.withBody(editor.keepColumnNames(select, newSelect)), markerCount);
   }
 
-  static Stream<ObjectNode> listTables(JsonNode table) {
-    return hasType(table, "JOIN")
-        ? Stream.concat(listTables(table.path("left")), listTables(table.path("right")))
-        : Stream.of((ObjectNode) table);
+  /** Keeps an added column out of the select list, and refuses an expression that would see it. */
+  static Select hideColumn(
+      Select select, String tableName, String columnName, Supplier<StagewriteException> refusal) {
+    List<SqlExpression> readers =
+        select.items().stream()
+            .flatMap(item -> item.expression().findNodes(SqlExpression.class).stream())
+            .toList();
+    return hideColumn(select, readers, tableName, columnName, refusal);
   }
 
-  /** Returns the name that qualifies the columns of {@code table}; empty if it has none. */
-  static String getTableName(JsonNode table) {
-    return table
-        .path("alias")
-        .asText(table.path("table_name").asText(getFunctionName(table.path("function"))));
-  }
-
-  /** Replaces {@code table} by {@code query}, which reads it, under the same name. */
-  private void wrapTable(ObjectNode table, String query) {
-    String name = getTableName(table);
-    ObjectNode wrapper = trees.createQuery("FROM (" + query + ")").withObject("/from_table");
-    wrapper.withObject("/subquery/node").set("from_table", table.deepCopy());
-    table.removeAll().setAll(wrapper);
-    table.put("alias", name);
+  /** Hides an added column from {@code readers}, which are parts of the select list. */
+  static Select hideColumn(
+      Select select,
+      List<SqlExpression> readers,
+      String tableName,
+      String columnName,
+      Supplier<StagewriteException> refusal) {
+    Set<Star> ownStars = Expressions.toIdentitySet(select.findItemNodes(Star.class).stream());
+    IdentityHashMap<Star, Star> replacements = new IdentityHashMap<>();
+    for (SqlExpression reader : readers) {
+      if (reader instanceof Star star
+          && (star.tableName().isEmpty() || star.tableName().equalsIgnoreCase(tableName))) {
+        if (star.selector() != null || !ownStars.contains(star)) {
+          throw refusal.get();
+        }
+        replacements.put(star, star.withExclusion(columnName));
+      } else if (reader instanceof PositionalReference
+          || (reader instanceof ColumnReference row
+              && row.path().size() == 1
+              && row.getName().equalsIgnoreCase(tableName))) {
+        throw refusal.get();
+      }
+    }
+    return NodeMapper.replaceNodes(select, replacements);
   }
 }

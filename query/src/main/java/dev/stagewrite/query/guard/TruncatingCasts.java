@@ -1,19 +1,28 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.BoundPlan.getOperand;
-import static dev.stagewrite.query.guard.BoundPlan.getResultType;
-import static dev.stagewrite.query.guard.BoundPlan.isBoundCall;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundExpression;
+import dev.stagewrite.query.analysis.BoundOperator;
+import dev.stagewrite.query.analysis.BoundOperator.Kind;
+import dev.stagewrite.query.analysis.BoundPlan;
+import dev.stagewrite.query.analysis.BoundType;
+import dev.stagewrite.query.analysis.Expressions;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.ComparisonType;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import dev.stagewrite.query.type.SqlType;
 import dev.stagewrite.query.type.SqlTypes;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,88 +40,56 @@ public final class TruncatingCasts {
 
   /**
    * Truncates the operands that {@link NanosecondGuard} cannot, because their type must change or
-   * is nested. DuckDB rounds them, and casts an instant to some local types in UTC. Returns {@code
-   * sql} itself if it has no such cast.
+   * is nested. DuckDB rounds them, and casts an instant to some local types in UTC.
    */
-  static String rewriteSql(Engine engine, String sql, Map<String, List<Column>> inputs) {
-    if (inputs.values().stream()
-        .flatMap(List::stream)
-        .map(Column::type)
-        .allMatch(
-            type ->
-                type.getKind() == SqlType.Kind.TIMESTAMP_NS
-                    || SqlTypes.removeNanoseconds(type).equals(type))) {
-      return sql;
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    if (context.getInputs().values().stream()
+            .flatMap(List::stream)
+            .map(Column::type)
+            .allMatch(
+                type ->
+                    type.getKind() == SqlType.Kind.TIMESTAMP_NS
+                        || SqlTypes.removeNanoseconds(type).equals(type))
+        || !context.getPlan().hasExpression(TruncatingCasts::needsTruncation)) {
+      return context;
     }
-    TreeEditor trees = new TreeEditor(engine);
-    ObjectNode query = trees.parseQuery(sql);
-    if (new BoundPlan(engine, sql, inputs).findNodes(TruncatingCasts::needsTruncation).isEmpty()) {
-      return sql;
-    }
-    IdentityHashMap<JsonNode, JsonNode> boundCasts = bindCasts(engine, query, inputs);
-    if (boundCasts.isEmpty()) {
-      return sql;
-    }
-    List<ObjectNode> nodes = TreeEditor.listNodes(query);
-    IdentityHashMap<JsonNode, JsonNode> unnamedItems = new IdentityHashMap<>();
-    nodes.stream()
-        .flatMap(node -> node.path("select_list").valueStream())
-        .filter(EngineGuards::isNamedByText)
-        .forEach(item -> unnamedItems.put(item, item.deepCopy()));
-    for (ObjectNode node : nodes) {
-      JsonNode cast = boundCasts.get(node);
-      if (cast != null) {
-        trees.replaceExpression(node.withObject("/child"), formatOperand(cast), node.path("child"));
-      }
-      JsonNode original = unnamedItems.get(node);
-      if (original != null && !original.equals(node)) {
-        node.put("alias", trees.formatExpression(original));
-      }
-    }
-    return trees.formatQuery(query) + "\n";
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteEntries(
+        bindCasts(context, editor),
+        (node, bound) ->
+            ((Cast) node)
+                .withOperand(editor.createLet(formatOperand(bound), ((Cast) node).operand())));
   }
 
   /**
-   * Maps each cast of {@code query} that needs truncation to its bound form. A bound cast can take
-   * the location of a reference to its alias, or of an enclosing expression that the binder
-   * removes. This binds a copy in which every operand is a call, so that no operand is bound to a
-   * cast.
+   * Maps each cast that needs truncation to its bound form. A bound cast can take the location of a
+   * reference to its alias, or of an enclosing expression that the binder removes. This binds a
+   * copy in which every operand is a call, so that no operand is bound to a cast.
    */
-  private static IdentityHashMap<JsonNode, JsonNode> bindCasts(
-      Engine engine, ObjectNode query, Map<String, List<Column>> inputs) {
-    TreeEditor trees = new TreeEditor(engine);
-    ObjectNode copy = query.deepCopy();
-    copy.findValues("select_list").stream()
-        .flatMap(JsonNode::valueStream)
-        .filter(item -> EngineGuards.isNamedByText(item) && !listCasts(item).isEmpty())
-        .forEach(item -> ((ObjectNode) item).put("alias", trees.formatExpression(item)));
-    listCasts(copy)
-        .forEach(
+  private static IdentityHashMap<SqlExpression, BoundExpression> bindCasts(
+      AnalysisContext context, QueryEditor editor) {
+    List<Cast> casts = listCasts(context);
+    AnalysisContext probe =
+        editor.rewriteTargets(
+            Cast.class,
+            casts,
             cast ->
-                trees.replaceExpression(
-                    cast.withObject("/child"),
-                    "list_extract(list_value($1), 1)",
-                    cast.path("child")));
-    String probeSql = trees.formatQuery(copy);
-    ObjectNode probe = trees.parseQuery(probeSql);
-    BoundPlan plan = new BoundPlan(engine, probeSql, inputs);
-    List<ObjectNode> casts = listCasts(query);
-    List<ObjectNode> probeCasts = listCasts(probe);
+                cast.withOperand(
+                    editor.createExpression("list_extract(list_value($1), 1)", cast.operand())));
+    List<Cast> probeCasts = listCasts(probe);
     if (casts.size() != probeCasts.size()
-        || plan.findNodes(TruncatingCasts::needsTruncation).isEmpty()) {
+        || !probe.getPlan().hasExpression(TruncatingCasts::needsTruncation)) {
       throw StagewriteException.ofInvalidInput(
           "Cannot determine the operand types of the query's casts of nanosecond values. Cast the nanosecond columns to TIMESTAMP, TIMESTAMPTZ or TIME wherever the query reads them");
     }
-    IdentityHashMap<JsonNode, JsonNode> matches =
-        plan.matchExpressions(probe, TruncatingCasts::needsTruncation);
-    IdentityHashMap<JsonNode, JsonNode> boundCasts = new IdentityHashMap<>();
+    IdentityHashMap<SqlExpression, BoundExpression> matches =
+        probe.getBoundForms().matchExpressions(TruncatingCasts::needsTruncation);
+    IdentityHashMap<SqlExpression, BoundExpression> boundCasts = new IdentityHashMap<>();
     for (int index = 0; index < casts.size(); index++) {
-      JsonNode own = matches.get(probeCasts.get(index));
+      BoundExpression own = matches.get(probeCasts.get(index));
       // In a lambda, an explicit cast has the location of its operand too.
-      JsonNode cast =
-          (own != null && isDistinctCast(own))
-              ? own
-              : matches.get(probeCasts.get(index).path("child"));
+      BoundExpression cast =
+          (own != null && isDistinctCast(own)) ? own : matches.get(probeCasts.get(index).operand());
       if (cast != null) {
         boundCasts.put(casts.get(index), cast);
       }
@@ -120,33 +97,26 @@ public final class TruncatingCasts {
     return boundCasts;
   }
 
-  /** Returns the casts in {@code tree} whose operand is not a constant. */
-  private static List<ObjectNode> listCasts(JsonNode tree) {
-    return TreeEditor.listNodes(tree).stream()
-        .filter(node -> hasType(node, "OPERATOR_CAST"))
-        .filter(cast -> !hasType(cast.path("child"), "VALUE_CONSTANT"))
+  /** Returns the casts whose operand is not a literal. */
+  private static List<Cast> listCasts(AnalysisContext context) {
+    return context.findNodes(Cast.class).stream()
+        .filter(cast -> !(cast.operand() instanceof Literal))
         .toList();
   }
 
-  static boolean needsTruncation(JsonNode bound) {
-    return hasType(bound, "OPERATOR_CAST")
-        && !BoundPlan.getTypeId(getOperand(bound, 0)).equals("TIMESTAMP_NS")
+  static boolean needsTruncation(BoundExpression bound) {
+    return bound.isCast()
+        && !bound.getOperand(0).type().hasId("TIMESTAMP_NS")
         && !formatOperand(bound).equals("$1");
   }
 
-  private static String formatOperand(JsonNode cast) {
-    return NanosecondConversions.formatTruncation(
-        "$1", getResultType(getOperand(cast, 0)), getResultType(cast));
+  private static String formatOperand(BoundExpression cast) {
+    return NanosecondConversions.formatTruncation("$1", cast.getOperand(0).type(), cast.type());
   }
 
   /** An implicit cast has the location of its operand, which may be an explicit cast. */
-  private static boolean isDistinctCast(JsonNode bound) {
-    return hasType(bound, "OPERATOR_CAST")
-        && !getLocation(bound).equals(getLocation(getOperand(bound, 0)));
-  }
-
-  private static String getLocation(JsonNode node) {
-    return node.path("query_location").asText();
+  private static boolean isDistinctCast(BoundExpression bound) {
+    return bound.isCast() && bound.span().offset() != bound.getOperand(0).span().offset();
   }
 
   /**
@@ -155,110 +125,121 @@ public final class TruncatingCasts {
    */
   public static boolean dropsAllNanoseconds(
       Engine engine, String sql, Map<String, List<Column>> inputs) {
-    ObjectNode query;
-    BoundPlan plan;
     try {
       // The cast of the whole row makes each result column a use.
       String probeSql =
           "SELECT stagewrite_row::VARCHAR FROM ("
               + SelectStatement.removeTerminator(engine, sql)
               + "\n) stagewrite_row";
-      query = new TreeEditor(engine).parseQuery(probeSql);
-      plan = new BoundPlan(engine, probeSql, inputs);
+      return AnalysisContext.useEmptyTables(
+          engine, probeSql, inputs, TruncatingCasts::hasOnlyTruncatingUses);
     } catch (StagewriteException e) {
       // A query that is invalid for the nanosecond types uses them outside a cast.
       return false;
     }
-    Set<String> castLocations = listCastLocations(query);
-    boolean comparesNulls =
-        query.findValuesAsText("type").stream().anyMatch(type -> type.endsWith("DISTINCT_FROM"));
-    Set<JsonNode> allowedUses = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (JsonNode node : plan.findNodes(unused -> true)) {
-      JsonNode operand = getOperand(node, 0);
-      if (node.path("type")
-          .asText()
-          .matches("LOGICAL_(PROJECTION|AGGREGATE_AND_GROUP_BY|UNNEST)")) {
-        node.path("expressions").forEach(allowedUses::add);
-        if (readsOuterRows(node, "groups")) {
-          node.path("groups").forEach(allowedUses::add);
-        }
-      } else if (readsOuterRows(node, "conditions") && !comparesNulls) {
-        node.path("conditions")
-            .valueStream()
-            .filter(
-                condition ->
-                    condition.path("comparison").asText().equals("COMPARE_NOT_DISTINCT_FROM"))
-            .forEach(condition -> condition.forEach(allowedUses::add));
-      } else if (hasType(node, "BOUND_UNNEST")) {
-        allowedUses.add(node.path("child"));
-      } else if (hasType(node, "OPERATOR_COALESCE")) {
-        node.path("children").forEach(allowedUses::add);
-      } else if (isBoundCall(node, COMMUTING_FUNCTIONS)
-          ? isCommutingCall(node)
-          : (isDistinctCast(node)
-              && castLocations.contains(getLocation(node))
-              && NanosecondConversions.dropsAllNanoseconds(
-                  getResultType(operand), getResultType(node)))) {
-        allowedUses.add(operand);
-      } else if (comparesRows(node)
-          && node.path("children").valueStream().anyMatch(TruncatingCasts::mayReturnNanoseconds)) {
-        return false;
-      }
+  }
+
+  private static boolean hasOnlyTruncatingUses(AnalysisContext context) {
+    BoundPlan plan = context.getPlan();
+    Set<Integer> castOffsets = listCastOffsets(context);
+    Set<BoundExpression> allowedUses =
+        Expressions.toIdentitySet(
+            Stream.concat(
+                plan.getOperators().stream()
+                    .flatMap(operator -> listForwardedValues(context, operator).stream()),
+                plan.getExpressions().stream()
+                    .flatMap(node -> listAllowedOperands(node, castOffsets).stream())));
+    List<BoundExpression> values =
+        plan.findExpressions(node -> NanosecondConversions.hasNanoseconds(node.type()));
+    return !values.isEmpty()
+        && allowedUses.containsAll(values)
+        && !plan.hasOperator(
+            operator ->
+                comparesRows(operator)
+                    && operator.inputs().stream().anyMatch(TruncatingCasts::mayReturnNanoseconds));
+  }
+
+  /** Returns the expressions whose values {@code operator} passes on without depending on them. */
+  private static List<BoundExpression> listForwardedValues(
+      AnalysisContext context, BoundOperator operator) {
+    // These operators deduplicate and rejoin the outer values of a correlated subquery.
+    if (operator.expressions().isEmpty()
+        && !operator.inputs().isEmpty()
+        && operator.inputs().get(0).scansCteColumn("__duckdb_delim_col")) {
+      boolean comparesNulls =
+          context.hasNode(Comparison.class, node -> node.type().name().endsWith("DISTINCT_FROM"));
+      return operator.detail() instanceof BoundOperator.Grouping grouping
+          ? grouping.keys()
+          : operator.listConditions().stream()
+              .filter(
+                  key ->
+                      !comparesNulls
+                          && key.comparison() == ComparisonType.COMPARE_NOT_DISTINCT_FROM)
+              .flatMap(key -> key.operands().stream())
+              .toList();
     }
-    List<JsonNode> values =
-        plan.findNodes(
-            node ->
-                node.has("expression_class")
-                    && NanosecondConversions.hasNanoseconds(getResultType(node)));
-    return !values.isEmpty() && allowedUses.containsAll(values);
+    return operator.hasKind(
+            Kind.LOGICAL_PROJECTION, Kind.LOGICAL_AGGREGATE_AND_GROUP_BY, Kind.LOGICAL_UNNEST)
+        ? operator.expressions()
+        : List.of();
+  }
+
+  private static List<BoundExpression> listAllowedOperands(
+      BoundExpression node, Set<Integer> castOffsets) {
+    if (node.isConstruct("BOUND_UNNEST") || node.isConstruct("OPERATOR_COALESCE")) {
+      return node.operands();
+    }
+    boolean isTruncatingCast =
+        isDistinctCast(node)
+            && castOffsets.contains(node.span().offset())
+            && NanosecondConversions.dropsAllNanoseconds(node.getOperand(0).type(), node.type());
+    return (isTruncatingCast || isCommutingCall(node)) ? List.of(node.getOperand(0)) : List.of();
   }
 
   /**
-   * Matches the operators that deduplicate and rejoin the outer values of a correlated subquery.
+   * The bound copy of an aliased cast has the location of the reference to the alias. In a lambda,
+   * the cast of a parameter has the location of that parameter.
    */
-  private static boolean readsOuterRows(JsonNode operator, String keyField) {
-    return operator.has(keyField)
-        && !operator.has("expressions")
-        && getOperand(operator, 0).at("/bound_columns/0").asText().startsWith("__duckdb_delim_col");
-  }
-
-  /** The bound copy of an aliased cast has the location of the reference to the alias. */
-  private static Set<String> listCastLocations(JsonNode query) {
-    List<ObjectNode> nodes = TreeEditor.listNodes(query);
-    List<ObjectNode> casts = nodes.stream().filter(node -> hasType(node, "OPERATOR_CAST")).toList();
-    return nodes.stream()
-        .filter(
-            node ->
-                hasType(node, "OPERATOR_CAST")
-                    || casts.stream().anyMatch(cast -> TreeEditor.refersToAlias(node, cast)))
-        // In a lambda, the cast of a parameter has the location of that parameter.
-        .flatMap(
-            node ->
-                hasType(node.path("child"), "COLUMN_REF")
-                    ? Stream.of(node, node.path("child"))
-                    : Stream.<JsonNode>of(node))
-        .map(TruncatingCasts::getLocation)
-        .collect(Collectors.toSet());
+  private static Set<Integer> listCastOffsets(AnalysisContext context) {
+    List<Item> castItems =
+        context.findNodes(Select.class).stream()
+            .flatMap(select -> select.items().stream())
+            .filter(item -> item.expression() instanceof Cast)
+            .toList();
+    List<SqlExpression> nodes = new ArrayList<>(context.findNodes(Cast.class));
+    context.findNodes(Cast.class).stream()
+        .map(Cast::operand)
+        .filter(ColumnReference.class::isInstance)
+        .forEach(nodes::add);
+    context.findNodes(ColumnReference.class).stream()
+        .filter(column -> castItems.stream().anyMatch(item -> item.isReferencedBy(column)))
+        .forEach(nodes::add);
+    return nodes.stream().map(node -> context.getSpan(node).offset()).collect(Collectors.toSet());
   }
 
   /** The minimum of a struct or a list can depend on the nanoseconds of an earlier member. */
-  private static boolean isCommutingCall(JsonNode call) {
-    return !isBoundCall(call, "min|max") || !getResultType(getOperand(call, 0)).has("type_info");
+  private static boolean isCommutingCall(BoundExpression call) {
+    return call.isCall(COMMUTING_FUNCTIONS)
+        && (!call.isCall("min|max") || call.getOperand(0).type().children().isEmpty());
   }
 
-  private static boolean mayReturnNanoseconds(JsonNode operator) {
-    return (hasType(operator, "LOGICAL_PROJECTION")
-        ? operator
-            .path("expressions")
-            .valueStream()
-            .map(BoundPlan::getResultType)
-            .anyMatch(NanosecondConversions::hasNanoseconds)
-        : NanosecondConversions.hasNanoseconds(operator));
+  private static boolean mayReturnNanoseconds(BoundOperator operator) {
+    List<BoundType> types = new ArrayList<>();
+    operator.expressions().forEach(expression -> types.add(expression.type()));
+    operator.detail().listExpressions().forEach(expression -> types.add(expression.type()));
+    if (operator.detail() instanceof BoundOperator.TableScan scan) {
+      types.addAll(scan.types());
+    } else if (operator.detail() instanceof BoundOperator.CteScan scan) {
+      types.addAll(scan.types());
+    }
+    return types.stream().anyMatch(NanosecondConversions::hasNanoseconds)
+        || (!operator.hasKind(Kind.LOGICAL_PROJECTION)
+            && operator.inputs().stream().anyMatch(TruncatingCasts::mayReturnNanoseconds));
   }
 
   /** These operators compare their rows without an expression for each column. */
-  private static boolean comparesRows(JsonNode operator) {
-    return operator.path("type").asText().matches("LOGICAL_(INTERSECT|EXCEPT|RECURSIVE_CTE)")
-        || (hasType(operator, "LOGICAL_UNION") && !operator.path("setop_all").asBoolean(true));
+  private static boolean comparesRows(BoundOperator operator) {
+    return operator.hasKind(Kind.LOGICAL_INTERSECT, Kind.LOGICAL_EXCEPT, Kind.LOGICAL_RECURSIVE_CTE)
+        || (operator.detail() instanceof BoundOperator.SetDetail union && !union.isAll());
   }
 }

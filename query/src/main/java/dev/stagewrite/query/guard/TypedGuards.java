@@ -1,64 +1,54 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.BoundPlan.getConstantText;
-import static dev.stagewrite.query.guard.BoundPlan.getOperand;
-import static dev.stagewrite.query.guard.BoundPlan.getResultType;
-import static dev.stagewrite.query.guard.BoundPlan.getTypeId;
-import static dev.stagewrite.query.guard.BoundPlan.isBoundCall;
-import static dev.stagewrite.query.guard.BoundPlan.isConstant;
-import static dev.stagewrite.query.guard.TreeEditor.getFunctionName;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.isCall;
-import static dev.stagewrite.query.guard.TreeEditor.listNodes;
-import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.analysis.PlanJson;
-import java.util.Collections;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundExpression;
+import dev.stagewrite.query.analysis.BoundPlan;
+import dev.stagewrite.query.analysis.BoundType;
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Rewrites the expressions that are wrong only for some types. It finds them in the bound plan, and
  * {@link #refuseRemainingDefects} refuses any spelling that it could not rewrite.
  */
-final class TypedGuards {
+public final class TypedGuards {
   private static final Pattern COMPOUND_INTERVAL_PATTERN =
       Pattern.compile("(?is)\\D*\\d([^a-z]*[a-z]\\D*\\d|\\d*\\.).*");
   private static final Pattern UTC_OFFSET_PATTERN = Pattern.compile("UTC(?=[+-]\\d)");
+  private static final Pattern UTC_PREFIX_PATTERN = Pattern.compile("UTC[+-]");
+  private static final Pattern EXPONENT_PATTERN = Pattern.compile("\\d[eE]");
 
   /** DuckDB drops the minutes of UTC+05:30, but not those of GMT+05:30. */
   private static final String OFFSET_TEMPLATE =
       "replace(replace($1, 'UTC+', 'GMT+'), 'UTC-', 'GMT-')";
 
-  private final TreeEditor trees;
-  private final IdentityHashMap<JsonNode, JsonNode> boundForms;
+  /** The result is right for every type to which an interval can be added. */
+  private static final String SHIFT_TEMPLATE =
+      "$1 ? date_trunc('day', $2::INTERVAL) ? to_microseconds(epoch_us($2::INTERVAL - date_trunc('day', $2::INTERVAL)))";
 
-  /** Operators of unknown type, such as one that was folded and reads the alias of a constant. */
-  private final Set<JsonNode> unboundOperators = Collections.newSetFromMap(new IdentityHashMap<>());
+  /** The first operand casts a text that is too short to lose a digit, without searching it. */
+  private static final String DECIMAL_TEMPLATE =
+      """
+      coalesce(CASE WHEN strlen($1) <= %4$s THEN TRY_CAST($1 AS DECIMAL(%2$s, %3$s)) END,
+        %1$s(CASE WHEN contains($1, 'e') OR contains($1, 'E')
+          THEN coalesce(TRY_CAST($1 AS DECIMAL(38, %3$s))::VARCHAR, $1) ELSE $1 END AS DECIMAL(%2$s, %3$s)))""";
 
-  /** {@code query} must still be the tree that {@code plan} was bound from. */
-  TypedGuards(TreeEditor trees, BoundPlan plan, JsonNode query) {
-    this.trees = trees;
-    boundForms = plan.matchExpressions(query, TypedGuards::mayBeDefective);
-    // The binder evaluates the constant arguments of a call, but not a whole select item.
-    for (ObjectNode call : plan.listFoldedCalls(query)) {
-      if (!boundForms.containsKey(call) && mayHideDefect(call)) {
-        JsonNode bound = trees.bindExpression(call);
-        if (mayBeDefective(bound)) {
-          boundForms.put(call, bound);
-        } else if (bound.isMissingNode() && isCall(call, "+", "-")) {
-          unboundOperators.add(call);
-        }
-      }
-    }
-  }
+  private TypedGuards() {}
 
-  static boolean mayBeDefective(JsonNode bound) {
+  static boolean mayBeDefective(BoundExpression bound) {
     return isIntervalExtreme(bound)
         || isCompoundShift(bound)
         || mayHaveUtcOffset(bound)
@@ -67,212 +57,271 @@ final class TypedGuards {
   }
 
   /**
-   * In a comparison with a constant, the optimizer applies the inverse of these to the constant. It
-   * ignores that the cast can be NULL, and that a UHUGEINT can exceed the range of HUGEINT.
+   * Maps the expressions whose bound form satisfies {@code isDefective} to that form. The binder
+   * evaluates the constant arguments of a call, so each such argument that satisfies {@code
+   * mayHideDefect} is bound on its own.
    */
-  private static boolean isInvertedWrongly(JsonNode bound) {
-    return bound.at("/function_data/try_cast").asBoolean()
-        ? getTypeId(bound).equals("TIMESTAMP") && getTypeId(getOperand(bound, 0)).equals("DATE")
-        : isBoundCall(bound, "[-+*]") && getTypeId(bound).equals("UHUGEINT");
+  private static IdentityHashMap<SqlExpression, BoundExpression> findDefects(
+      AnalysisContext context,
+      Predicate<BoundExpression> isDefective,
+      Predicate<SqlExpression> mayHideDefect) {
+    IdentityHashMap<SqlExpression, BoundExpression> defects =
+        context.getBoundForms().matchExpressions(isDefective);
+    for (SqlExpression node : context.findNodes(SqlExpression.class)) {
+      if (isFolded(context, node) && !defects.containsKey(node) && mayHideDefect.test(node)) {
+        bindConstant(context, node)
+            .filter(isDefective)
+            .ifPresent(bound -> defects.put(node, bound));
+      }
+    }
+    return defects;
+  }
+
+  /** Returns whether {@code node} is a call or cast that the binder folded, or did not bind. */
+  private static boolean isFolded(AnalysisContext context, SqlExpression node) {
+    return (node instanceof Call || node instanceof Cast)
+        && context.getBoundForms().listForms(node).stream()
+            .noneMatch(bound -> bound.isCast() || !bound.form().name().isEmpty());
+  }
+
+  private static Optional<BoundExpression> bindConstant(
+      AnalysisContext context, SqlExpression node) {
+    BoundPlan plan =
+        BoundPlan.bindSql(context.getEngine(), "SELECT " + context.formatExpression(node));
+    return plan.isValid() ? plan.getRoot().expressions().stream().findFirst() : Optional.empty();
   }
 
   /** Spares most constant expressions, such as the items of a long list, from being bound. */
-  private static boolean mayHideDefect(JsonNode call) {
-    if (isCall(call, "+", "-", "date_add", "least", "greatest")) {
-      return listNodes(call).stream()
-          .anyMatch(
-              node ->
-                  node.path("kind").asText().equals("STRING")
-                      || getFunctionName(node).matches("[a-z].*"));
-    }
-    return (hasType(call, "OPERATOR_CAST")
-            || isCall(call, "timezone", "make_timestamptz", "time_bucket"))
-        && call.findValuesAsText("text").stream()
-            .anyMatch(text -> text.matches("(?s).*(UTC[+-]|\\d[eE]).*"));
-  }
-
-  /** Rewrites {@code node} in place, and returns whether it changed. */
-  boolean rewriteNode(ObjectNode node) {
-    JsonNode bound = boundForms.get(node);
-    if (bound == null) {
-      return (unboundOperators.contains(node) && hasCompoundLiteral(node))
-          ? rewriteShift(node, getFunctionName(node), 1)
-          : rewriteZoneParser(node);
-    }
-    if (isInvertedWrongly(bound)) {
-      return !hasType(node, "COLUMN_REF") && trees.replaceExpression(node, "least($1)", node);
-    }
-    if (isIntervalExtreme(bound)) {
-      return rewriteExtreme(node);
-    }
-    if (isCompoundShift(bound)) {
-      return rewriteShift(
-          node,
-          PlanJson.getFunctionName(bound),
-          getTypeId(getOperand(bound, 0)).equals("INTERVAL") ? 0 : 1);
-    }
-    return mayHaveUtcOffset(bound) ? rewriteOffset(node, bound) : rewriteDecimalCast(node, bound);
+  private static boolean mayComputeTime(SqlExpression node) {
+    return node.hasNode(Literal.class, literal -> literal.kind() == Literal.Kind.STRING)
+        || node.hasNode(Call.class, call -> !call.isOperator());
   }
 
   /** Refuses the plan of the rewritten query if it still has one of these defects. */
-  static void refuseRemainingDefects(BoundPlan plan) {
-    if (!plan.findNodes(TypedGuards::isIntervalExtreme).isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB compares INTERVAL and TIMETZ values wrongly in this form of least() or greatest(); use list_min([a, b]) or list_max([a, b])");
-    }
-    Set<JsonNode> frameBounds = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (JsonNode window : plan.findNodes(node -> node.has("start"))) {
-      frameBounds.addAll(PlanJson.listObjects(window.path("start_expr")));
-      frameBounds.addAll(PlanJson.listObjects(window.path("end_expr")));
-    }
-    if (!plan.findNodes(node -> isCompoundShift(node) && !frameBounds.contains(node)).isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB can apply the time of an INTERVAL before its months in this form of TIMESTAMPTZ arithmetic; write it as timestamp + interval, outside any lambda");
-    }
-    if (!plan.findNodes(node -> mayHaveUtcOffset(node) && isConstant(getZoneText(node)))
-        .isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB ignores the minutes of a time zone such as UTC+05:30 here; write GMT+05:30");
-    }
+  public static void refuseRemainingDefects(AnalysisContext context) {
+    BoundPlan plan = context.getPlan();
+    PlanRefusals.refuseExpressions(
+        plan,
+        TypedGuards::isIntervalExtreme,
+        "DuckDB compares INTERVAL and TIMETZ values wrongly in this form of least() or greatest(); use list_min([a, b]) or list_max([a, b])");
+    Set<BoundExpression> frameBounds =
+        Expressions.toIdentitySet(
+            plan.getExpressions().stream()
+                .flatMap(
+                    node ->
+                        node.form() instanceof BoundExpression.WindowCall window
+                            ? window.frameBounds().stream()
+                            : Stream.empty())
+                .flatMap(bound -> bound.findNodes(BoundExpression.class).stream()));
+    PlanRefusals.refuseExpressions(
+        plan,
+        node -> isCompoundShift(node) && !frameBounds.contains(node),
+        "DuckDB can apply the time of an INTERVAL before its months in this form of TIMESTAMPTZ arithmetic; write it as timestamp + interval, outside any lambda");
+    PlanRefusals.refuseExpressions(
+        plan,
+        node -> mayHaveUtcOffset(node) && node.getOperand(findZoneIndex(node)).isConstant(),
+        "DuckDB ignores the minutes of a time zone such as UTC+05:30 here; write GMT+05:30");
   }
 
-  /** These compare the months, then the days, then the time. */
-  private static boolean isIntervalExtreme(JsonNode bound) {
-    return isBoundCall(bound, "least|greatest")
-        && bound.path("children").size() > 1
-        && getTypeId(bound).matches("INTERVAL|TIME WITH TIME ZONE");
+  /**
+   * In a comparison with a constant, the optimizer applies the inverse of an expression to the
+   * constant. It ignores that TRY_CAST can be NULL, and that a UHUGEINT can exceed a HUGEINT.
+   */
+  public static AnalysisContext rewriteInvertedOperands(AnalysisContext context) {
+    return CalendarGuards.hideFromOptimizer(
+        context,
+        context.getBoundForms().matchExpressions(TypedGuards::isInvertedWrongly).keySet().stream()
+            .filter(node -> !(node instanceof ColumnReference))
+            .toList());
   }
 
-  private boolean rewriteExtreme(ObjectNode node) {
-    if (!isCall(node, "least", "greatest")) {
-      return false;
-    }
-    String template = isCall(node, "least") ? "list_min($1)" : "list_max($1)";
-    TreeEditor.renameFunction(node, "list_value");
-    return trees.replaceExpression(node, template, node);
+  private static boolean isInvertedWrongly(BoundExpression bound) {
+    return bound.isTryCast()
+        ? bound.isCast("DATE", "TIMESTAMP")
+        : bound.type().hasId("UHUGEINT") && bound.isCall("[-+*]");
+  }
+
+  /** {@code least} and {@code greatest} compare the months, then the days, then the time. */
+  public static AnalysisContext rewriteIntervalExtremes(AnalysisContext context) {
+    return new QueryEditor(context)
+        .rewriteEntries(
+            findDefects(
+                context,
+                TypedGuards::isIntervalExtreme,
+                node -> node.isCall("least", "greatest") && mayComputeTime(node)),
+            (node, bound) ->
+                (node instanceof Call call && call.isCall("least", "greatest"))
+                    ? new Call(
+                        call.isCall("least") ? "list_min" : "list_max",
+                        List.of(call.withName("list_value")))
+                    : node);
+  }
+
+  private static boolean isIntervalExtreme(BoundExpression bound) {
+    return bound.type().hasId("INTERVAL", "TIME WITH TIME ZONE")
+        && bound.operands().size() > 1
+        && bound.isCall("least|greatest");
   }
 
   /** For TIMESTAMPTZ, DuckDB applies the time before the months if any field is negative. */
-  private static boolean isCompoundShift(JsonNode bound) {
-    return isBoundCall(bound, "[+-]")
-        && getTypeId(bound).equals(BoundPlan.INSTANT_TYPE)
-        && bound
-            .path("children")
-            .valueStream()
-            .anyMatch(operand -> getTypeId(operand).equals("INTERVAL") && mayBeCompound(operand));
+  public static AnalysisContext rewriteCompoundShifts(AnalysisContext context) {
+    IdentityHashMap<SqlExpression, Integer> intervalIndexes = new IdentityHashMap<>();
+    findDefects(
+            context, TypedGuards::isCompoundShift, node -> isAddition(node) && mayComputeTime(node))
+        .forEach(
+            (node, bound) ->
+                intervalIndexes.put(node, bound.getOperand(0).type().hasId("INTERVAL") ? 0 : 1));
+    // The type of a folded operator is unknown if it reads the alias of a constant.
+    context.findNodes(Call.class).stream()
+        .filter(call -> isAddition(call) && isCompoundLiteral(call.getOperand(1)))
+        .filter(call -> isFolded(context, call) && bindConstant(context, call).isEmpty())
+        .forEach(call -> intervalIndexes.putIfAbsent(call, 1));
+    intervalIndexes.keySet().removeIf(node -> !isAddition(node));
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteEntries(
+        intervalIndexes,
+        (node, index) ->
+            editor.createExpression(
+                SHIFT_TEMPLATE.replace("?", node.isCall("-") ? "-" : "+"),
+                ((Call) node).getOperand(1 - index),
+                ((Call) node).getOperand(index)));
+  }
+
+  private static boolean isAddition(SqlExpression node) {
+    return node instanceof Call call
+        && call.isCall("+", "-", "date_add")
+        && call.arguments().size() == 2;
+  }
+
+  private static boolean isCompoundShift(BoundExpression bound) {
+    return bound.type().hasId(BoundType.TIMESTAMPTZ)
+        && bound.isCall("[+-]")
+        && bound.operands().stream()
+            .anyMatch(operand -> operand.type().hasId("INTERVAL") && mayBeCompound(operand));
   }
 
   /** Returns whether {@code interval} can have both a time and months or days. */
-  private static boolean mayBeCompound(JsonNode interval) {
-    if (isConstant(interval)) {
-      JsonNode fields = interval.at("/value/value");
-      return fields.path("micros").asLong() != 0
-          && (fields.path("months").asInt() != 0 || fields.path("days").asInt() != 0);
+  private static boolean mayBeCompound(BoundExpression interval) {
+    if (interval.isConstant()) {
+      return interval.form() instanceof BoundExpression.IntervalConstant value
+          && value.micros() != 0
+          && (value.months() != 0 || value.days() != 0);
     }
-    JsonNode text = getOperand(interval, 0);
-    return (hasType(interval, "OPERATOR_CAST") && isConstant(text))
-        ? COMPOUND_INTERVAL_PATTERN.matcher(getConstantText(text)).matches()
-        : !isBoundCall(interval, "to_[a-z]+s|to_millennia")
-            && !(isBoundCall(interval, "date_trunc") && getConstantText(text).equals("day"));
+    return (interval.isCast() && interval.getOperand(0).isConstant())
+        ? COMPOUND_INTERVAL_PATTERN.matcher(interval.getOperand(0).getConstantText()).matches()
+        : !interval.isCall("to_[a-z]+s|to_millennia")
+            && !(interval.isCall("date_trunc")
+                && interval.getOperand(0).getConstantText().equals("day"));
   }
 
-  private static boolean hasCompoundLiteral(JsonNode operator) {
-    JsonNode operand = operator.at("/arguments/1/expression");
-    return operand.at("/type_expr/type_name").asText().equalsIgnoreCase("INTERVAL")
-        && COMPOUND_INTERVAL_PATTERN.matcher(operand.at("/child/literal/text").asText()).matches();
+  private static boolean isCompoundLiteral(SqlExpression operand) {
+    return operand instanceof Cast cast
+        && cast.type().getName().equals("INTERVAL")
+        && cast.operand() instanceof Literal literal
+        && COMPOUND_INTERVAL_PATTERN.matcher(literal.text()).matches();
   }
 
-  /** The result is right for every type to which an interval can be added. */
-  private boolean rewriteShift(ObjectNode node, String operator, int intervalIndex) {
-    List<JsonNode> arguments = listArguments(node);
-    if (!isCall(node, "+", "-", "date_add") || arguments.size() != 2) {
-      return false;
-    }
-    return trees.replaceExpression(
-        node,
-        "$1 ? date_trunc('day', $2) ? to_microseconds(epoch_us($2 - date_trunc('day', $2)))"
-            .replace("?", operator),
-        arguments.get(1 - intervalIndex),
-        trees.createExpression("$1::INTERVAL", arguments.get(intervalIndex)));
+  /** Applies {@link #OFFSET_TEMPLATE} to each text that can name a time zone. */
+  public static AnalysisContext rewriteUtcOffsets(AnalysisContext context) {
+    IdentityHashMap<SqlExpression, BoundExpression> defects =
+        findDefects(
+            context,
+            TypedGuards::mayHaveUtcOffset,
+            node ->
+                (node instanceof Cast || node.isCall("timezone", "make_timestamptz", "time_bucket"))
+                    && Expressions.hasLiteral(node, UTC_PREFIX_PATTERN));
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteNodes(
+        SqlExpression.class,
+        (original, node) -> {
+          if (node instanceof Call call && parsesZone(call)) {
+            return editor.wrapOperand(call, call.getOperand(0), OFFSET_TEMPLATE);
+          }
+          BoundExpression bound = defects.get(original);
+          return bound == null ? node : rewriteOffset(editor, node, bound);
+        });
   }
 
   /** Returns the index of the operand that can name a time zone, or -1. */
-  private static int findZoneIndex(JsonNode bound) {
-    if (isBoundCall(bound, "timezone")
-        || (hasType(bound, "OPERATOR_CAST") && getTypeId(bound).equals(BoundPlan.INSTANT_TYPE))) {
+  private static int findZoneIndex(BoundExpression bound) {
+    if (bound.isCall("timezone") || (bound.isCast() && bound.type().hasId(BoundType.TIMESTAMPTZ))) {
       return 0;
     }
-    return isBoundCall(bound, "make_timestamptz|time_bucket")
-        ? bound.path("children").size() - 1
-        : -1;
+    return bound.isCall("make_timestamptz|time_bucket") ? bound.operands().size() - 1 : -1;
   }
 
-  private static JsonNode getZoneText(JsonNode bound) {
-    return getOperand(bound, findZoneIndex(bound));
-  }
-
-  /** JSON is VARCHAR with an alias, but has its own casts, which remove the quotes of a string. */
-  static boolean isText(JsonNode bound) {
-    return getTypeId(bound).equals("VARCHAR")
-        && !getResultType(bound).at("/type_info/alias").asText().equals("JSON");
-  }
-
-  private static boolean mayHaveUtcOffset(JsonNode bound) {
-    JsonNode text = getZoneText(bound);
-    return isText(text)
-        && (!isConstant(text) || UTC_OFFSET_PATTERN.matcher(getConstantText(text)).find());
-  }
-
-  private boolean rewriteOffset(ObjectNode node, JsonNode bound) {
-    if (node.has("literal")) {
-      // An implicit cast has the location of its literal, which must stay one.
-      ObjectNode literal = node.withObject("/literal");
-      literal.put(
-          "text", UTC_OFFSET_PATTERN.matcher(literal.path("text").asText()).replaceAll("GMT"));
-      return true;
-    }
-    boolean isCast = hasType(bound, "OPERATOR_CAST");
-    if (isCast
-        ? !hasType(node, "OPERATOR_CAST") || isTextCast(node)
-        : listArguments(node).size() != bound.path("children").size()) {
+  private static boolean mayHaveUtcOffset(BoundExpression bound) {
+    int index = findZoneIndex(bound);
+    if (index < 0) {
       return false;
     }
-    JsonNode text = isCast ? node.path("child") : listArguments(node).get(findZoneIndex(bound));
-    return trees.replaceExpression((ObjectNode) text, OFFSET_TEMPLATE, text);
+    BoundExpression text = bound.getOperand(index);
+    return text.type().isText()
+        && (!text.isConstant() || UTC_OFFSET_PATTERN.matcher(text.getConstantText()).find());
+  }
+
+  private static SqlExpression rewriteOffset(
+      QueryEditor editor, SqlExpression node, BoundExpression bound) {
+    if (node instanceof Literal literal) {
+      // An implicit cast has the location of its literal, which must stay one.
+      return new Literal(
+          literal.kind(), UTC_OFFSET_PATTERN.matcher(literal.text()).replaceAll("GMT"));
+    } else if (bound.isCast()) {
+      return (node instanceof Cast cast && !isTextCast(cast))
+          ? editor.wrapOperand(cast, cast.operand(), OFFSET_TEMPLATE)
+          : node;
+    }
+    return (node instanceof Call call && call.arguments().size() == bound.operands().size())
+        ? editor.wrapOperand(call, call.getOperand(findZoneIndex(bound)), OFFSET_TEMPLATE)
+        : node;
   }
 
   /** An implicit cast of the result of such a cast has the same location. */
-  private static boolean isTextCast(JsonNode cast) {
-    return cast.at("/type_expr/type_name").asText().matches("(?i)varchar|text|string|b?p?char");
+  private static boolean isTextCast(Cast cast) {
+    return cast.type().getName().matches("VARCHAR|TEXT|STRING|B?P?CHAR");
   }
 
-  private boolean rewriteZoneParser(ObjectNode node) {
-    List<JsonNode> arguments = listArguments(node);
-    return isCall(node, "strptime", "try_strptime")
-        && arguments.size() == 2
-        && arguments.get(1).findValuesAsText("text").stream()
-            .anyMatch(format -> format.contains("%Z") && !format.contains("UTC"))
-        && trees.replaceExpression(
-            (ObjectNode) arguments.get(0), OFFSET_TEMPLATE, arguments.get(0));
+  private static boolean parsesZone(Call call) {
+    return call.isCall("strptime", "try_strptime")
+        && call.arguments().size() == 2
+        && call.getOperand(1)
+            .hasNode(
+                Literal.class,
+                format -> format.text().contains("%Z") && !format.text().contains("UTC"));
   }
 
-  /** The cast keeps only as many digits of the mantissa as the type has, and does not round. */
-  private static boolean mayHaveExponent(JsonNode bound) {
-    JsonNode text = getOperand(bound, 0);
-    return hasType(bound, "OPERATOR_CAST")
-        && getTypeId(bound).equals("DECIMAL")
-        && getTypeId(text).equals("VARCHAR")
-        && (!isConstant(text) || getConstantText(text).matches("(?is).*e.*"));
+  /**
+   * A cast keeps only as many digits of a mantissa as its integer storage has, and does not round.
+   */
+  public static AnalysisContext rewriteDecimalCasts(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    return editor.rewriteEntries(
+        findDefects(
+            context,
+            TypedGuards::mayHaveExponent,
+            node -> node instanceof Cast && Expressions.hasLiteral(node, EXPONENT_PATTERN)),
+        (node, bound) -> {
+          if (!(node instanceof Cast cast) || isTextCast(cast)) {
+            return node;
+          }
+          int precision = bound.type().precision();
+          int storedDigitCount =
+              IntStream.of(4, 9, 18).filter(count -> count >= precision).findFirst().orElse(38);
+          return editor.createLet(
+              DECIMAL_TEMPLATE.formatted(
+                  cast.isTry() ? "TRY_CAST" : "CAST",
+                  precision,
+                  bound.type().scale(),
+                  storedDigitCount + "e1".length()),
+              cast.operand() instanceof Literal
+                  ? editor.createExpression("$1::VARCHAR", cast.operand())
+                  : cast.operand());
+        });
   }
 
-  private boolean rewriteDecimalCast(ObjectNode node, JsonNode bound) {
-    return hasType(node, "OPERATOR_CAST")
-        && !isTextCast(node)
-        && trees.replaceExpression(
-            node.withObject("/child"),
-            "CASE WHEN contains($1, 'e') OR contains($1, 'E') THEN coalesce(TRY_CAST($1 AS DECIMAL(38, "
-                + getResultType(bound).at("/type_info/scale").asInt()
-                + "))::VARCHAR, $1) ELSE $1 END",
-            node.path("child"));
+  private static boolean mayHaveExponent(BoundExpression bound) {
+    return bound.isCast("VARCHAR", "DECIMAL")
+        && (!bound.getOperand(0).isConstant()
+            || bound.getOperand(0).getConstantText().matches("(?is).*e.*"));
   }
 }

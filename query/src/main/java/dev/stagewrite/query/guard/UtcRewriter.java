@@ -1,18 +1,29 @@
 package dev.stagewrite.query.guard;
 
-import static dev.stagewrite.query.guard.TreeEditor.getColumnName;
-import static dev.stagewrite.query.guard.TreeEditor.hasType;
-import static dev.stagewrite.query.guard.TreeEditor.isCall;
-import static dev.stagewrite.query.relation.SyntaxTrees.listArguments;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.query.analysis.FunctionRules;
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.Expressions;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.rewrite.QueryEditor;
+import dev.stagewrite.query.syntax.Cte;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Lambda;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.SyntaxPrinter;
 import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -55,9 +66,9 @@ public final class UtcRewriter {
   private static final String INTERVAL_FUNCTIONS = "to_(second|minute|hour|day|week|month|year)s";
 
   private final Engine engine;
-  private final TreeEditor trees;
-  private final Map<JsonNode, Optional<IntervalParts>> constantIntervals = new HashMap<>();
-  private final Map<String, List<JsonNode>> definitions = new HashMap<>();
+  private final QueryEditor editor;
+  private final Map<SqlExpression, Optional<IntervalParts>> constantIntervals = new HashMap<>();
+  private final Map<String, List<SqlExpression>> definitions = new HashMap<>();
   private final Map<String, Kind> kindsByColumn = new HashMap<>();
   private final List<Column> sourceColumns;
 
@@ -76,9 +87,9 @@ public final class UtcRewriter {
     }
   }
 
-  private UtcRewriter(Engine engine, List<Column> sourceColumns) {
-    this.engine = engine;
-    this.trees = new TreeEditor(engine);
+  private UtcRewriter(AnalysisContext context, List<Column> sourceColumns) {
+    this.engine = context.getEngine();
+    this.editor = new QueryEditor(context);
     this.sourceColumns = sourceColumns;
   }
 
@@ -89,56 +100,57 @@ public final class UtcRewriter {
         || !CANDIDATE_PATTERN.matcher(sql).find()) {
       return sql;
     }
-    UtcRewriter rewriter = new UtcRewriter(engine, sourceColumns);
-    ObjectNode query = rewriter.trees.parseQuery(sql);
+    AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
+    UtcRewriter rewriter = new UtcRewriter(context, sourceColumns);
     // No expression reads the names of the result, which may equal those of the source columns.
-    TreeEditor.listNodes(query).stream()
-        .filter(node -> !node.equals(query))
+    context.findNodes(SqlNode.class).stream()
+        .filter(node -> !node.equals(context.getQuery().body()))
         .forEach(rewriter::addDefinitions);
-    // A rewritten definition would no longer show its kind.
-    rewriter.definitions.keySet().forEach(rewriter::findColumnKind);
-    return rewriter.rewriteTree(query) ? rewriter.trees.formatQuery(query) : sql;
+    return context.withQuery((Query) rewriter.rewriteTree(context.getQuery())).getSql();
   }
 
   /** Scopes are not tracked: a name has a kind only if all of its definitions have it. */
-  private void addDefinitions(JsonNode node) {
-    for (JsonNode item : node.path("select_list")) {
-      if (!getColumnName(item).equals(item.path("alias").asText())) {
-        definitions
-            .computeIfAbsent(item.path("alias").asText(), name -> new ArrayList<>())
-            .add(item);
+  private void addDefinitions(SqlNode node) {
+    if (node instanceof Select select) {
+      for (Item item : select.items()) {
+        if (!Expressions.getColumnName(item.expression()).equals(item.alias())) {
+          definitions
+              .computeIfAbsent(item.alias(), name -> new ArrayList<>())
+              .add(item.expression());
+        }
       }
-    }
-    for (String field : List.of("column_name_alias", "aliases")) {
-      node.path(field)
-          .forEach(
-              alias ->
-                  definitions
-                      .computeIfAbsent(alias.asText(), name -> new ArrayList<>())
-                      .add(alias));
+    } else if (node instanceof FromItem table) {
+      table.columnAliases().forEach(alias -> kindsByColumn.put(alias, Kind.UNKNOWN));
+    } else if (node instanceof Cte cte) {
+      cte.columnAliases().forEach(alias -> kindsByColumn.put(alias, Kind.UNKNOWN));
     }
   }
 
-  private Kind findKind(JsonNode node) {
-    List<JsonNode> arguments = listArguments(node);
-    String function = node.path("function_name").asText();
-    if (hasType(node, "COLUMN_REF")) {
-      return findColumnKind(getColumnName(node));
-    } else if (hasType(node, "OPERATOR_CAST")) {
-      return Kind.ofType(SqlType.parse(node.at("/type_expr/type_name").asText()));
-    } else if (hasType(node, "OPERATOR_COALESCE")) {
-      return findKind(node.at("/children/0"));
-    } else if (function.matches(SELECTING_FUNCTIONS) && !node.path("export_state").asBoolean()) {
+  private Kind findKind(SqlNode node) {
+    if (node instanceof ColumnReference column) {
+      return findColumnKind(column.getName());
+    } else if (node instanceof Cast cast) {
+      return Kind.ofType(SqlType.parse(cast.type().getName()));
+    } else if (node instanceof Operation operation
+        && operation.isOperation(OperationType.OPERATOR_COALESCE)) {
+      return findKind(operation.operands().get(0));
+    }
+    return node instanceof Call call ? findResultKind(call) : Kind.UNKNOWN;
+  }
+
+  private Kind findResultKind(Call call) {
+    String function = call.getName();
+    if (function.matches(SELECTING_FUNCTIONS) && !call.exportsState()) {
       boolean returnsList =
           function.matches(".*(min|max)")
-              && arguments.size() > (function.startsWith("arg_") ? 2 : 1);
-      return returnsList || arguments.isEmpty() ? Kind.UNKNOWN : findKind(arguments.get(0));
+              && call.arguments().size() > (function.startsWith("arg_") ? 2 : 1);
+      return (returnsList || call.arguments().isEmpty())
+          ? Kind.UNKNOWN
+          : findKind(call.getOperand(0));
     } else if (function.matches(INTERVAL_FUNCTIONS)) {
       return Kind.INTERVAL;
     }
-    return arguments.size() == 2 && computesInstant(node, arguments.get(0), arguments.get(1))
-        ? Kind.INSTANT
-        : Kind.UNKNOWN;
+    return computesInstant(call) ? Kind.INSTANT : Kind.UNKNOWN;
   }
 
   private Kind findColumnKind(String name) {
@@ -159,100 +171,81 @@ public final class UtcRewriter {
     return kind;
   }
 
-  private boolean computesInstant(JsonNode call, JsonNode first, JsonNode second) {
-    return isCall(call, "+", "-")
-        ? findKind(second) == Kind.INTERVAL && findKind(first) == Kind.INSTANT
-        : call.path("function_name").asText().matches(TRUNCATING_FUNCTIONS)
-            && findKind(second) == Kind.INSTANT;
+  private boolean isInstant(SqlNode node) {
+    return findKind(node) == Kind.INSTANT;
   }
 
-  /** Returns whether {@code node} is a call that gives the same date and time for TIMESTAMP. */
-  private boolean isConvertibleInstant(JsonNode node) {
-    List<JsonNode> arguments = listArguments(node);
-    return arguments.size() == 2
-        && computesInstant(node, arguments.get(0), arguments.get(1))
-        && !(isCall(node, "+", "-") && mayMixMonths(arguments.get(1)))
-        && (!isCall(node, "date_trunc", "datetrunc")
-            || getText(arguments.get(0)).matches(UNITS + "|(week|quarter)s?"));
+  private boolean computesInstant(Call call) {
+    return call.arguments().size() == 2
+        && (call.isCall("+", "-")
+            ? findKind(call.getOperand(1)) == Kind.INTERVAL && isInstant(call.getOperand(0))
+            : call.getName().matches(TRUNCATING_FUNCTIONS) && isInstant(call.getOperand(1)));
   }
 
-  private boolean isConvertibleField(JsonNode node) {
-    if (hasType(node, "OPERATOR_CAST")) {
-      return node.at("/type_expr/type_name").asText().matches("DATE|TIMESTAMP")
-          && findKind(node.path("child")) == Kind.INSTANT;
-    }
-    List<JsonNode> arguments = listArguments(node);
-    if (isCall(node, "strftime")) {
-      return findKind(arguments.get(0)) == Kind.INSTANT
-          && getText(arguments.get(1)).matches("([^%]|%-?[aAbBdHIjmMpSyY])++");
-    }
-    if (isCall(node, "date_diff", "datediff")) {
-      return getText(arguments.get(0)).matches(UNITS) && areInstants(arguments.subList(1, 3));
-    }
-    return (isCall(node, "-")
-            ? arguments.size() == 2
-            : node.path("function_name").asText().matches(FIELD_FUNCTIONS))
-        && areInstants(arguments);
+  /** Returns whether {@code call} gives the same date and time for TIMESTAMP. */
+  private boolean isConvertibleInstant(Call call) {
+    return computesInstant(call)
+        && !(call.isCall("+", "-") && mayMixMonths(call.getOperand(1)))
+        && (!call.isCall("date_trunc", "datetrunc")
+            || getText(call.getOperand(0)).matches(UNITS + "|(week|quarter)s?"));
   }
 
-  private boolean areInstants(List<JsonNode> nodes) {
-    return nodes.stream().allMatch(node -> findKind(node) == Kind.INSTANT);
+  private boolean isConvertibleField(Call call) {
+    if (call.isCall("strftime")) {
+      return isInstant(call.getOperand(0))
+          && getText(call.getOperand(1)).matches("([^%]|%-?[aAbBdHIjmMpSyY])++");
+    }
+    if (call.isCall("date_diff", "datediff")) {
+      return getText(call.getOperand(0)).matches(UNITS)
+          && isInstant(call.getOperand(1))
+          && isInstant(call.getOperand(2));
+    }
+    return (call.isCall("-")
+            ? call.arguments().size() == 2
+            : call.getName().matches(FIELD_FUNCTIONS))
+        && call.listOperands().stream().allMatch(this::isInstant);
   }
 
-  private boolean rewriteTree(JsonNode node) {
-    if (hasType(node, "LAMBDA")) {
-      return false;
+  private SqlNode rewriteTree(SqlNode node) {
+    if (node instanceof Cast cast
+        && cast.type().getName().matches("DATE|TIMESTAMP")
+        && isInstant(cast.operand())) {
+      return convertOperands(cast);
+    } else if (node instanceof Call call && isConvertibleField(call)) {
+      // The two types number the years before 1 differently.
+      return call.isCall("year")
+          ? editor.createExpression(
+              "coalesce(nullif(greatest($1, 0), 0), $2)", convertOperands(call), call)
+          : convertOperands(call);
+    } else if (node instanceof Call call && isConvertibleInstant(call)) {
+      return convertInstant(call);
     }
-    if (node instanceof ObjectNode call && isConvertibleField(call)) {
-      if (isCall(call, "year")) {
-        // The two types number the years before 1 differently.
-        TreeEditor.replaceNode(
-            call,
-            trees.createExpression(
-                "coalesce(nullif(greatest($1, 0), 0), $2)",
-                convertArguments(call.deepCopy()),
-                call));
-      } else {
-        convertArguments(call);
-      }
-      return true;
-    }
-    if (node instanceof ObjectNode call && isConvertibleInstant(call)) {
-      TreeEditor.replaceNode(call, convertInstant(call));
-      return true;
-    }
-    boolean isChanged = false;
-    for (JsonNode child : node) {
-      isChanged |= rewriteTree(child);
-    }
-    return isChanged;
+    NodeMapper recursion = this::rewriteTree;
+    return node instanceof Lambda ? node : recursion.replaceChildren(node);
   }
 
-  private ObjectNode convertInstant(ObjectNode call) {
-    List<JsonNode> arguments = listArguments(call);
+  private SqlExpression convertInstant(Call call) {
     Optional<IntervalParts> shift =
-        isCall(call, "+", "-") && hasType(arguments.get(0), "COLUMN_REF")
-            ? evaluateInterval(arguments.get(1)).filter(parts -> parts.months() == 0)
+        (call.isCall("+", "-") && call.getOperand(0) instanceof ColumnReference)
+            ? evaluateInterval(call.getOperand(1)).filter(parts -> parts.months() == 0)
             : Optional.empty();
     return shift.isPresent()
-        ? trees.createExpression(
+        ? editor.createExpression(
             "coalesce(make_timestamptz(epoch_us($1) %s (%s)::BIGINT), $2)"
-                .formatted(call.path("function_name").asText(), shift.get().fixedMicros()),
-            arguments.get(0),
+                .formatted(call.getName(), shift.get().fixedMicros()),
+            call.getOperand(0),
             call)
-        : trees.createExpression(
-            "coalesce(make_timestamptz(epoch_us($1)), $2)",
-            convertArguments(call.deepCopy()),
-            call);
+        : editor.createExpression(
+            "coalesce(make_timestamptz(epoch_us($1)), $2)", convertOperands(call), call);
   }
 
   /** The two types add an interval's months and its other parts in different orders. */
-  private boolean mayMixMonths(JsonNode interval) {
-    if (interval.path("function_name").asText().matches(INTERVAL_FUNCTIONS)) {
+  private boolean mayMixMonths(SqlExpression interval) {
+    if (interval instanceof Call call && call.getName().matches(INTERVAL_FUNCTIONS)) {
       return false;
     }
-    if (hasType(interval, "OPERATOR_CAST") && findKind(interval.path("child")) == Kind.INTERVAL) {
-      return mayMixMonths(interval.path("child"));
+    if (interval instanceof Cast cast && findKind(cast.operand()) == Kind.INTERVAL) {
+      return mayMixMonths(cast.operand());
     }
     return evaluateInterval(interval)
         .filter(parts -> parts.months() == 0 || (parts.days() == 0 && parts.fixedMicros() == 0))
@@ -260,37 +253,40 @@ public final class UtcRewriter {
   }
 
   /** Returns empty unless {@code interval} is a valid constant other than NULL. */
-  private Optional<IntervalParts> evaluateInterval(JsonNode interval) {
-    if (TreeEditor.countColumns(interval) > 0
-        || interval.findValue("subquery") != null
-        || !Collections.disjoint(
-            interval.findValuesAsText("function_name"), FunctionRules.VOLATILE_FUNCTIONS)) {
+  private Optional<IntervalParts> evaluateInterval(SqlExpression interval) {
+    if (Expressions.readsColumn(interval)
+        || interval.hasNode(Subquery.class)
+        || Expressions.isVolatile(interval)) {
       return Optional.empty();
     }
     return constantIntervals.computeIfAbsent(
-        interval.deepCopy(),
+        interval,
         unused ->
             engine
                 .query(
-                    trees.formatQuery(trees.createQuery(INTERVAL_PARTS_SQL, interval)),
+                    SyntaxPrinter.formatQuery(
+                        engine, editor.createQuery(INTERVAL_PARTS_SQL, interval)),
                     row -> new IntervalParts(row.getLong(1), row.getLong(2), row.getLong(3)))
                 .stream()
                 .findFirst());
   }
 
-  /** Gives each TIMESTAMPTZ argument of a call or a cast the type TIMESTAMP. */
-  private ObjectNode convertArguments(ObjectNode call) {
-    for (JsonNode argument : call.has("child") ? List.of(call.get("child")) : listArguments(call)) {
-      if (isConvertibleInstant(argument)) {
-        convertArguments((ObjectNode) argument);
-      } else if (findKind(argument) == Kind.INSTANT) {
-        TreeEditor.replaceNode((ObjectNode) argument, trees.createExpression(TO_LOCAL, argument));
-      }
-    }
-    return call;
+  /** Gives each TIMESTAMPTZ operand of a call or a cast the type TIMESTAMP. */
+  private SqlExpression convertOperands(SqlExpression parent) {
+    return parent.mapChildren(
+        operand -> {
+          if (operand instanceof Call call && isConvertibleInstant(call)) {
+            return convertOperands(call);
+          }
+          return isInstant(operand)
+              ? editor.createExpression(TO_LOCAL, (SqlExpression) operand)
+              : operand;
+        });
   }
 
-  private static String getText(JsonNode node) {
-    return (node.has("child") ? node.get("child") : node).at("/literal/text").asText();
+  private static String getText(SqlExpression node) {
+    return (node instanceof Cast cast ? cast.operand() : node)
+        .findLiteral(Literal.Kind.STRING)
+        .orElse("");
   }
 }

@@ -1,11 +1,9 @@
 package dev.stagewrite.query.inspect;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.ScratchDirectory;
@@ -20,6 +18,15 @@ import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.predicate.InputFilter;
 import dev.stagewrite.query.source.InputSource;
+import dev.stagewrite.query.syntax.Modifier.Limit;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import dev.stagewrite.query.syntax.SqlParser;
+import dev.stagewrite.query.syntax.TableSource.NamedTable;
+import dev.stagewrite.query.syntax.TableSource.Show;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +38,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +53,7 @@ final class LocalQuery {
   private final Environment environment;
   private final Engine engine;
   private final String sql;
+  private final Query query;
   private final Map<String, InputSource> sources;
   private final Map<String, Set<String>> columnsRead = new HashMap<>();
   private final Map<String, Set<List<InputFilter>>> scanFilters = new HashMap<>();
@@ -59,6 +66,7 @@ final class LocalQuery {
     this.sql =
         UndividedQueries.restoreOrder(
             engine, RewritePipeline.rewriteSql(engine, sql, schemas), schemas);
+    this.query = SqlParser.parseQuery(engine, this.sql);
     this.sources = sources;
   }
 
@@ -110,9 +118,10 @@ final class LocalQuery {
 
   /** Returns whether the query reads only the result of DESCRIBE, which needs no rows. */
   private boolean isDescribeStatement() {
-    JsonNode query = PlanJson.parseSql(engine, sql).at("/statements/0/node");
-    return query.at("/from_table/show_type").asText().equals("DESCRIBE")
-        && query.findValues("subquery_type").isEmpty();
+    return query.body() instanceof Select select
+        && select.from().source() instanceof Show show
+        && show.kind() == Show.Kind.DESCRIBE
+        && !query.hasNode(Subquery.class);
   }
 
   private void collectScans(Supplier<QueryPlan> planner) {
@@ -155,27 +164,28 @@ final class LocalQuery {
    * Returns the most rows of a query whose result over more files only has more rows at its end.
    */
   private OptionalLong findRowLocalLimit() {
-    JsonNode query = PlanJson.parseSql(engine, sql).at("/statements/0/node");
     boolean isRowLocal =
-        PlanJson.getType(query.path("from_table")).equals("BASE_TABLE")
-            && query.path("aggregate_handling").asText().equals("STANDARD_HANDLING")
-            && Stream.of("group_sets", "having", "sample", "subquery", "map")
-                .allMatch(field -> query.findValues(field).stream().allMatch(JsonNode::isEmpty))
-            && !query.findValuesAsText("class").contains("WINDOW")
-            && query.findValuesAsText("function_name").stream()
-                .noneMatch(name -> name.matches("(?i)unnest|unlist|.*_table|generate_subscripts"));
-    JsonNode modifiers = query.path("modifiers");
-    if (isRowLocal && modifiers.isEmpty()) {
+        query.body() instanceof Select select
+            && select.from().source() instanceof NamedTable
+            && select.from().sample() == null
+            && select.equals(new Select(select.items(), select.from()).withWhere(select.where()))
+            && query.findNodes(Query.class).size() == 1
+            && !query.hasNode(
+                Call.class,
+                call ->
+                    call.over() != null
+                        || call.getName().matches("unnest|unlist|.*_table|generate_subscripts"));
+    if (isRowLocal && query.modifiers().isEmpty()) {
       return OptionalLong.of(Long.MAX_VALUE);
     }
-    JsonNode limit = modifiers.path(0);
-    return isRowLocal
-            && modifiers.size() == 1
-            && PlanJson.getType(limit).equals("LIMIT_MODIFIER")
-            && !limit.has("offset")
-            && limit.at("/limit/literal/kind").asText().equals("INTEGER")
-            && !limit.path("limit_type").asText().contains("PERCENT")
-        ? OptionalLong.of(limit.at("/limit/literal/text").asLong(Long.MAX_VALUE))
+    return (isRowLocal
+            && query.modifiers().size() == 1
+            && query.modifiers().get(0) instanceof Limit limit
+            && limit.offset() == null
+            && !limit.isPercentage()
+            && limit.count() instanceof Literal count
+            && count.text().matches("[0-9]{1,18}"))
+        ? OptionalLong.of(Long.parseLong(count.text()))
         : OptionalLong.empty();
   }
 

@@ -4,15 +4,15 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.query.analysis.AnalysisContext;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.DeepQueries;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.engine.PhysicalPlan;
+import dev.stagewrite.query.engine.PhysicalSettings;
 import dev.stagewrite.query.engine.ScratchDirectory;
 import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.fetch.InputFetcher;
-import dev.stagewrite.query.guard.PhysicalSettings;
 import dev.stagewrite.query.guard.RangeJoinGuard;
 import dev.stagewrite.query.input.InputFile;
 import dev.stagewrite.query.input.PinnedInput;
@@ -113,7 +113,7 @@ final class QueryRerun {
 
       Set<String> optimizers = new HashSet<>(REQUIRED_OPTIMIZERS);
       engine.enableOnlyOptimizers(optimizers);
-      if (PlanJson.explainSql(engine, sql).findValuesAsText("name").contains("BLOCKWISE_NL_JOIN")) {
+      if (new PhysicalPlan(engine, sql).getOperatorNames().contains("BLOCKWISE_NL_JOIN")) {
         // Only this finds a join key that is repeated in each branch of an OR.
         optimizers.add("expression_rewriter");
       }

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.pipeline;
 
+import static dev.stagewrite.query.rewrite.RewriteRule.ofCheck;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.query.analysis.AnalysisContext;
@@ -9,9 +10,30 @@ import dev.stagewrite.query.arithmetic.CommonTypeRule;
 import dev.stagewrite.query.arithmetic.ExactArithmeticRule;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.guard.EngineGuards;
+import dev.stagewrite.query.guard.CalendarGuards;
+import dev.stagewrite.query.guard.ChainedCalls;
+import dev.stagewrite.query.guard.ColumnsExpander;
+import dev.stagewrite.query.guard.CorrelatedIntervalGuard;
+import dev.stagewrite.query.guard.FunctionGuards;
+import dev.stagewrite.query.guard.GroupingGuards;
+import dev.stagewrite.query.guard.JsonKeyGuard;
 import dev.stagewrite.query.guard.LongInLists;
+import dev.stagewrite.query.guard.MapLiterals;
+import dev.stagewrite.query.guard.NanosecondCastGuard;
+import dev.stagewrite.query.guard.NanosecondGuard;
+import dev.stagewrite.query.guard.NanosecondOverloads;
+import dev.stagewrite.query.guard.OuterAsofGuard;
+import dev.stagewrite.query.guard.ParserRefusals;
+import dev.stagewrite.query.guard.PlanRefusals;
+import dev.stagewrite.query.guard.QueryGuards;
+import dev.stagewrite.query.guard.QueryRefusals;
+import dev.stagewrite.query.guard.RangeFrameGuard;
+import dev.stagewrite.query.guard.RareTypeRefusals;
+import dev.stagewrite.query.guard.StructUnnestRefusals;
 import dev.stagewrite.query.guard.SubqueryCastGuard;
+import dev.stagewrite.query.guard.TableGuards;
+import dev.stagewrite.query.guard.TruncatingCasts;
+import dev.stagewrite.query.guard.TypedGuards;
 import dev.stagewrite.query.order.DistinctOnFilters;
 import dev.stagewrite.query.order.OrderRefusals;
 import dev.stagewrite.query.rewrite.RewriteRule;
@@ -22,37 +44,64 @@ import java.util.Map;
 /** Applies the rewrite rules to the SQL of a job, check, condition, local query or rerun. */
 public final class RewritePipeline {
   private static final RewriteRule LONG_IN_LISTS =
-      new RewriteRule("long_in_lists", RewritePipeline::shortenLists);
+      new RewriteRule("long_in_lists", LongInLists::rewriteQuery);
 
-  /** The rules, in the order in which they apply. */
+  /** Reports a binder error before other rules add expressions that its message could quote. */
+  private static final RewriteRule VALID_QUERY =
+      ofCheck("valid_query", context -> context.getPlan().requireValid());
+
+  /**
+   * The rules, in the order in which they apply. A rule is after each rule whose result it must
+   * see, so one pass is enough.
+   */
   public static final List<RewriteRule> RULES =
       List.of(
+          // The parser's defects are visible only in the text that the user wrote.
+          ofCheck("parser_refusals", ParserRefusals::checkText),
+          // DuckDB can bind a chained call to another column, of any type.
+          new RewriteRule("chained_calls", ChainedCalls::rewriteQuery, (before, after) -> true),
+          LONG_IN_LISTS,
+          new RewriteRule("nanosecond_overloads", NanosecondOverloads::rewriteQuery),
+          VALID_QUERY,
+          new RewriteRule("array_orders", QueryGuards::rewriteArrayOrders),
+          new RewriteRule("columns_expansion", ColumnsExpander::rewriteQuery),
+          ofCheck("query_refusals", QueryRefusals::checkQuery),
+          ofCheck("plan_refusals", PlanRefusals::checkQuery),
+          ofCheck("rare_type_refusals", RareTypeRefusals::checkQuery),
+          ofCheck("struct_unnest_refusals", StructUnnestRefusals::checkQuery),
+          new RewriteRule("grouping_keys", GroupingGuards::rewriteQuery),
           CommonTypeRule.RULE,
           ExactArithmeticRule.RULE,
-          LONG_IN_LISTS,
-          new RewriteRule(
-              "subquery_casts",
-              context ->
-                  context.withSql(
-                      SubqueryCastGuard.rewriteSql(
-                          context.getEngine(), context.getSql(), context.getInputs()))),
-          new RewriteRule(
-              "engine_guards",
-              context ->
-                  context.withSql(
-                      EngineGuards.rewriteSql(
-                          context.getEngine(), context.getSql(), context.getInputs()))),
+          new RewriteRule("correlated_intervals", CorrelatedIntervalGuard::rewriteQuery),
+          new RewriteRule("truncating_casts", TruncatingCasts::rewriteQuery),
+          new RewriteRule("nanosecond_instants", NanosecondCastGuard::rewriteQuery),
+          new RewriteRule("subquery_casts", SubqueryCastGuard::rewriteQuery),
+          new RewriteRule("json_keys", JsonKeyGuard::rewriteQuery),
+          new RewriteRule("interval_extremes", TypedGuards::rewriteIntervalExtremes),
+          new RewriteRule("utc_offsets", TypedGuards::rewriteUtcOffsets),
+          new RewriteRule("decimal_exponents", TypedGuards::rewriteDecimalCasts),
+          new RewriteRule("compound_shifts", TypedGuards::rewriteCompoundShifts),
+          new RewriteRule("inverted_operands", TypedGuards::rewriteInvertedOperands),
+          new RewriteRule("rare_functions", FunctionGuards::rewriteQuery),
+          new RewriteRule("nanosecond_operands", NanosecondGuard::rewriteQuery),
+          new RewriteRule("date_casts", CalendarGuards::rewriteDateCasts),
+          new RewriteRule("date_differences", CalendarGuards::rewriteDifferences),
+          new RewriteRule("date_truncations", CalendarGuards::rewriteTruncations),
+          new RewriteRule("range_frames", RangeFrameGuard::rewriteQuery),
+          new RewriteRule("map_literals", MapLiterals::rewriteQuery),
+          new RewriteRule("random_conditions", QueryGuards::rewriteRandomCalls),
+          new RewriteRule("row_samples", TableGuards::rewriteSamples),
+          new RewriteRule("outer_row_counts", TableGuards::rewriteRowCounts),
+          new RewriteRule("outer_asof_joins", OuterAsofGuard::rewriteQuery),
+          new RewriteRule("positional_keys", QueryGuards::rewritePositionalKeys),
+          new RewriteRule("distinct_unnests", QueryGuards::rewriteDistinctUnnests),
+          new RewriteRule("sorted_ctes", QueryGuards::materializeSortedCtes),
           DistinctOnFilters.RULE,
           OrderRefusals.CORRELATED_ORDER,
-          OrderRefusals.SIGNED_ZEROS);
+          OrderRefusals.SIGNED_ZEROS,
+          ofCheck("remaining_defects", TypedGuards::refuseRemainingDefects));
 
   private RewritePipeline() {}
-
-  private static AnalysisContext shortenLists(AnalysisContext context) {
-    AnalysisContext result =
-        context.withSql(LongInLists.rewriteSql(context.getEngine(), context.getSql()));
-    return result.tryBind().isValid() ? result : context;
-  }
 
   public static AnalysisContext rewriteQuery(AnalysisContext context) {
     return applyRules(RULES, context);
@@ -89,7 +138,11 @@ public final class RewritePipeline {
    */
   public static String rewriteCondition(Engine engine, String condition, List<Column> columns) {
     String sql = "SELECT 1 FROM t WHERE " + condition;
-    List<RewriteRule> rules = RULES.stream().filter(rule -> !rule.equals(LONG_IN_LISTS)).toList();
+    List<RewriteRule> rules =
+        RULES.stream()
+            .filter(rule -> !rule.equals(LONG_IN_LISTS))
+            .filter(rule -> !(columns.isEmpty() && rule.equals(VALID_QUERY)))
+            .toList();
     AnalysisContext result =
         AnalysisContext.useEmptyTables(
             engine,

@@ -3,9 +3,10 @@ package dev.stagewrite.query.planner;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.CheckScope;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.source.InputSource;
+import dev.stagewrite.query.syntax.SqlParser;
+import dev.stagewrite.query.syntax.TableSource.NamedTable;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -19,7 +20,9 @@ public final class CheckNames {
   /** Returns one spelling of each name that {@code sql} reads as a table. */
   public static Set<String> listTableNames(Engine engine, String sql) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    names.addAll(PlanJson.parseSql(engine, sql).findValuesAsText("table_name"));
+    SqlParser.parseQuery(engine, sql)
+        .findNodes(NamedTable.class)
+        .forEach(table -> names.add(table.getName()));
     return names;
   }
 

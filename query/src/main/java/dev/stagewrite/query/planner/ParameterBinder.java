@@ -3,12 +3,13 @@ package dev.stagewrite.query.planner;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.syntax.ParsedQuery;
+import dev.stagewrite.query.syntax.SqlExpression.Parameter;
+import dev.stagewrite.query.syntax.SqlParser;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -66,11 +67,9 @@ public final class ParameterBinder {
     }
     String sql = text.replaceFirst("^\uFEFF", "");
     NavigableMap<Integer, String> namesByOffset = new TreeMap<>();
-    for (JsonNode node :
-        PlanJson.listObjects(PlanJson.requireSuccess(PlanJson.parseSql(engine, sql)))) {
-      if (PlanJson.getType(node).equals("VALUE_PARAMETER")) {
-        namesByOffset.put(node.path("query_location").asInt(), node.path("identifier").asText());
-      }
+    ParsedQuery statement = SqlParser.parseStatement(engine, sql);
+    for (Parameter parameter : statement.getQuery().findNodes(Parameter.class)) {
+      namesByOffset.put(statement.getSpan(parameter).offset(), parameter.name());
     }
     StringBuilder bytes = new StringBuilder(toByteString(sql));
     namesByOffset
@@ -83,7 +82,7 @@ public final class ParameterBinder {
                 throw StagewriteException.ofInvalidInput(
                     "The parameter $%s has no value; pass --parameter %1$s=VALUE", name);
               }
-              if (bytes.indexOf(token, offset) != offset) {
+              if (offset < 0 || bytes.indexOf(token, offset) != offset) {
                 throw StagewriteException.ofInvalidInput(
                     "Cannot locate the parameter $%s; write it without quotes, and use only ASCII spaces before it",
                     name);
@@ -101,9 +100,9 @@ public final class ParameterBinder {
    * misleads it about what is outside. So they become escape sequences.
    */
   private static String formatLiteral(String value) {
-    return PlanJson.UNICODE_SPACE_PATTERN.matcher(value).find()
+    return SqlParser.UNICODE_SPACE_PATTERN.matcher(value).find()
         ? "E"
-            + PlanJson.UNICODE_SPACE_PATTERN
+            + SqlParser.UNICODE_SPACE_PATTERN
                 .matcher(Sql.quoteLiteral(value.replace("\\", "\\\\")))
                 .replaceAll(
                     space ->

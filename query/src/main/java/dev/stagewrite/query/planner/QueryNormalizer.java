@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.engine.CteInliningGuard;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.guard.CteInliningGuard;
 import dev.stagewrite.query.guard.DeliminatorGuard;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.relation.AggregateCall;

@@ -7,10 +7,21 @@ import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.predicate.InputFilter.Operator;
+import dev.stagewrite.query.syntax.ComparisonType;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Between;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SyntaxReader;
 import dev.stagewrite.query.type.SqlType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +34,14 @@ import java.util.stream.Collectors;
  * that {@code EXPLAIN (SQL)} prints, in which constants are folded and every cast is explicit.
  */
 public final class PredicateExtractor {
-  private static final Map<String, Operator> COMPARISONS =
+  private static final Map<ComparisonType, Operator> COMPARISONS =
       Map.of(
-          "COMPARE_EQUAL", Operator.EQ,
-          "COMPARE_NOT_DISTINCT_FROM", Operator.EQ,
-          "COMPARE_LESSTHAN", Operator.LT,
-          "COMPARE_LESSTHANOREQUALTO", Operator.LE,
-          "COMPARE_GREATERTHAN", Operator.GT,
-          "COMPARE_GREATERTHANOREQUALTO", Operator.GE);
+          ComparisonType.COMPARE_EQUAL, Operator.EQ,
+          ComparisonType.COMPARE_NOT_DISTINCT_FROM, Operator.EQ,
+          ComparisonType.COMPARE_LESSTHAN, Operator.LT,
+          ComparisonType.COMPARE_LESSTHANOREQUALTO, Operator.LE,
+          ComparisonType.COMPARE_GREATERTHAN, Operator.GT,
+          ComparisonType.COMPARE_GREATERTHANOREQUALTO, Operator.GE);
 
   /** Samples every hour of the three days before and after a time. */
   private static final String OFFSETS_SQL =
@@ -54,7 +65,7 @@ public final class PredicateExtractor {
    * @param conditions name the {@code columns} without a table
    */
   public static List<InputFilter> extractFilters(
-      Engine engine, List<JsonNode> conditions, List<Column> columns) {
+      Engine engine, List<SqlExpression> conditions, List<Column> columns) {
     PredicateExtractor extractor = new PredicateExtractor(engine, columns);
     return RowPredicate.ofAll(conditions.stream().map(extractor::toPredicate).toList())
         .listConjuncts()
@@ -63,43 +74,60 @@ public final class PredicateExtractor {
         .toList();
   }
 
-  private RowPredicate toPredicate(JsonNode node) {
-    List<JsonNode> children = node.path("children").valueStream().toList();
-    JsonNode left = node.path("left");
-    JsonNode right = node.path("right");
-    String type = node.path("type").asText();
-    return switch (type) {
-      case "CONJUNCTION_AND" ->
-          RowPredicate.ofAll(children.stream().map(this::toPredicate).toList());
-      case "CONJUNCTION_OR" ->
-          RowPredicate.ofAny(children.stream().map(this::toPredicate).toList());
-      case "COMPARE_BETWEEN" ->
-          RowPredicate.ofAll(
-              List.of(
-                  compareOperands(node.path("input"), Operator.GE, node.path("lower")),
-                  compareOperands(node.path("input"), Operator.LE, node.path("upper"))));
-      case "COMPARE_NOTEQUAL" ->
-          RowPredicate.ofAny(
-              List.of(
-                  compareOperands(left, Operator.LT, right),
-                  compareOperands(left, Operator.GT, right)));
-      case "COMPARE_IN" ->
-          compareTerm(children.get(0), Operator.IN, children.subList(1, children.size()));
-      case "OPERATOR_IS_NOT_NULL" -> compareTerm(children.get(0), Operator.IS_NOT_NULL, List.of());
+  /** Returns the filters for serialized {@code conditions}. */
+  public static List<InputFilter> extractFilters(
+      Engine engine, Collection<JsonNode> conditions, List<Column> columns) {
+    return extractFilters(
+        engine, conditions.stream().map(SyntaxReader::readExpression).toList(), columns);
+  }
+
+  private RowPredicate toPredicate(SqlExpression node) {
+    if (node instanceof Between between) {
+      return RowPredicate.ofAll(
+          List.of(
+              compareOperands(between.operand(), Operator.GE, between.lower()),
+              compareOperands(between.operand(), Operator.LE, between.upper())));
+    } else if (node instanceof Comparison comparison) {
+      return convertComparison(comparison);
+    } else if (node instanceof Operation operation) {
+      return convertOperation(operation);
+    }
+    return node.isCall("prefix", "starts_with")
+        ? toPrefixPredicate((Call) node)
+        : RowPredicate.ofTrue();
+  }
+
+  private RowPredicate convertComparison(Comparison node) {
+    if (node.type() == ComparisonType.COMPARE_NOTEQUAL) {
+      return RowPredicate.ofAny(
+          List.of(
+              compareOperands(node.left(), Operator.LT, node.right()),
+              compareOperands(node.left(), Operator.GT, node.right())));
+    }
+    Operator operator = COMPARISONS.get(node.type());
+    return operator == null
+        ? RowPredicate.ofTrue()
+        : compareOperands(node.left(), operator, node.right());
+  }
+
+  private RowPredicate convertOperation(Operation node) {
+    List<SqlExpression> operands = node.operands();
+    return switch (node.type()) {
+      case CONJUNCTION_AND -> RowPredicate.ofAll(operands.stream().map(this::toPredicate).toList());
+      case CONJUNCTION_OR -> RowPredicate.ofAny(operands.stream().map(this::toPredicate).toList());
+      case COMPARE_IN ->
+          compareTerm(operands.get(0), Operator.IN, operands.subList(1, operands.size()));
+      case OPERATOR_IS_NOT_NULL -> compareTerm(operands.get(0), Operator.IS_NOT_NULL, List.of());
       // A function may return NULL for another value, as year does for infinity.
-      case "OPERATOR_IS_NULL" ->
-          children.get(0).has("column_names")
-              ? compareTerm(children.get(0), Operator.IS_NULL, List.of())
+      case OPERATOR_IS_NULL ->
+          operands.get(0) instanceof ColumnReference
+              ? compareTerm(operands.get(0), Operator.IS_NULL, List.of())
               : RowPredicate.ofTrue();
-      case "FUNCTION" -> toPrefixPredicate(node);
-      default ->
-          COMPARISONS.containsKey(type)
-              ? compareOperands(left, COMPARISONS.get(type), right)
-              : RowPredicate.ofTrue();
+      default -> RowPredicate.ofTrue();
     };
   }
 
-  private RowPredicate compareOperands(JsonNode left, Operator operator, JsonNode right) {
+  private RowPredicate compareOperands(SqlExpression left, Operator operator, SqlExpression right) {
     if (findLiteral(left).isEmpty()) {
       return compareTerm(left, operator, List.of(right));
     }
@@ -114,16 +142,17 @@ public final class PredicateExtractor {
     return compareTerm(right, mirrored, List.of(left));
   }
 
-  private RowPredicate compareTerm(JsonNode node, Operator operator, List<JsonNode> constants) {
+  private RowPredicate compareTerm(
+      SqlExpression node, Operator operator, List<SqlExpression> constants) {
     MonotonicTerm term = findTerm(node).orElse(null);
     if (term == null) {
       return RowPredicate.ofTrue();
     }
     List<Object> values = new ArrayList<>();
-    for (JsonNode constant : constants) {
+    for (SqlExpression constant : constants) {
       Optional<Object> value =
           findLiteral(constant)
-              .filter(text -> getCastType(constant).equals(term.type()))
+              .filter(text -> getCastType((Cast) constant).equals(term.type()))
               .map(text -> ValueText.parseValue(term.type(), text));
       if (value.isEmpty()) {
         return RowPredicate.ofTrue();
@@ -134,12 +163,9 @@ public final class PredicateExtractor {
   }
 
   /** Handles {@code LIKE 'text%'}, which DuckDB has turned into a call. */
-  private RowPredicate toPrefixPredicate(JsonNode call) {
-    MonotonicTerm term =
-        Set.of("prefix", "starts_with").contains(call.path("function_name").asText())
-            ? findTerm(getArgument(call, 0)).orElse(null)
-            : null;
-    byte[] lower = findLiteral(getArgument(call, 1)).orElse("").getBytes(UTF_8);
+  private RowPredicate toPrefixPredicate(Call call) {
+    MonotonicTerm term = findTerm(call.getOperand(0)).orElse(null);
+    byte[] lower = findLiteral(call.getOperand(1)).orElse("").getBytes(UTF_8);
     if (term == null || !term.type().equals(SqlType.VARCHAR) || lower.length == 0) {
       return RowPredicate.ofTrue();
     }
@@ -151,34 +177,35 @@ public final class PredicateExtractor {
             List.of(new ValueSet.Interval(lower, true, isValidText ? upper : null, false)), false));
   }
 
-  private Optional<MonotonicTerm> findTerm(JsonNode node) {
-    JsonNode names = node.path("column_names");
-    if (names.size() == 1) {
-      return Optional.ofNullable(columnsByName.get(names.get(0).asText()))
-          .map(MonotonicTerm::ofColumn);
+  private Optional<MonotonicTerm> findTerm(SqlExpression node) {
+    if (node instanceof ColumnReference column && column.path().size() == 1) {
+      return Optional.ofNullable(columnsByName.get(column.getName())).map(MonotonicTerm::ofColumn);
     }
     MonotonicTerm.OffsetFinder sessionZone = createOffsetFinder("current_setting('TimeZone')");
-    if (node.has("type_expr")) {
-      return findTerm(node.path("child"))
-          .flatMap(term -> term.applyCast(getCastType(node), sessionZone));
+    if (node instanceof Cast cast) {
+      return findTerm(cast.operand())
+          .flatMap(term -> term.applyCast(getCastType(cast), sessionZone));
     }
-    Optional<String> option = findLiteral(getArgument(node, 0));
-    return switch (node.path("function_name").asText()) {
+    if (!(node instanceof Call call) || call.arguments().isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<String> option =
+        findLiteral(call.getOperand(0)).filter(text -> call.arguments().size() == 2);
+    return switch (call.getName()) {
       // An engine guard wraps some casts in this call.
-      case "least" ->
-          findTerm(getArgument(node, 0)).filter(term -> node.path("arguments").size() == 1);
-      case "year" -> findTerm(getArgument(node, 0)).flatMap(term -> term.applyYear(sessionZone));
+      case "least" -> findTerm(call.getOperand(0)).filter(term -> call.arguments().size() == 1);
+      case "year" -> findTerm(call.getOperand(0)).flatMap(term -> term.applyYear(sessionZone));
       case "date_trunc", "datetrunc" ->
           option
               .flatMap(MonotonicTerm.CalendarUnit::findUnit)
               .flatMap(
                   unit ->
-                      findTerm(getArgument(node, 1))
+                      findTerm(call.getOperand(1))
                           .flatMap(term -> term.applyTruncation(unit, sessionZone)));
       case "timezone" ->
           option.flatMap(
               zone ->
-                  findTerm(getArgument(node, 1))
+                  findTerm(call.getOperand(1))
                       .flatMap(
                           term -> term.applyTimeZone(createOffsetFinder(Sql.quoteLiteral(zone)))));
       default -> Optional.empty();
@@ -198,23 +225,20 @@ public final class PredicateExtractor {
     };
   }
 
-  private static JsonNode getArgument(JsonNode call, int index) {
-    return call.path("arguments").path(index).path("expression");
-  }
-
   /** Returns the text of a constant, which is the cast of a literal other than NULL. */
-  private static Optional<String> findLiteral(JsonNode node) {
-    JsonNode literal = node.path("child").path("literal");
-    return node.has("type_expr")
-            && Set.of("STRING", "INTEGER", "NUMERIC").contains(literal.path("kind").asText())
-        ? Optional.of(literal.path("text").asText())
+  private static Optional<String> findLiteral(SqlExpression node) {
+    return (node instanceof Cast cast
+            && cast.operand() instanceof Literal literal
+            && Set.of(Literal.Kind.STRING, Literal.Kind.INTEGER, Literal.Kind.NUMERIC)
+                .contains(literal.kind()))
+        ? Optional.of(literal.text())
         : Optional.empty();
   }
 
-  private static SqlType getCastType(JsonNode cast) {
-    JsonNode type = cast.path("type_expr");
-    List<String> parameters = type.path("children").findValuesAsText("text");
-    String name = type.path("type_name").asText();
+  private static SqlType getCastType(Cast cast) {
+    List<String> parameters =
+        cast.type().findNodes(Literal.class).stream().map(Literal::text).toList();
+    String name = cast.type().getName();
     if (name.equals("DECIMAL") && parameters.size() == 2) {
       return SqlType.parse(name + "(" + String.join(",", parameters) + ")");
     }

@@ -1,10 +1,12 @@
 package dev.stagewrite.query.rewrite;
 
 import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.OperationType;
 import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.Call;
 import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.query.syntax.SqlExpression.Lambda;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
 import dev.stagewrite.query.syntax.SqlNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +60,12 @@ public record Let(List<Item> bindings, SqlExpression body) {
     List<ColumnReference> names =
         bindings.stream().map(binding -> new ColumnReference(binding.alias())).toList();
     List<SqlExpression> operands = new ArrayList<>(Item.listExpressions(bindings));
+    // DuckDB would take the JSON lookup in invoke(..., j -> key) for a second lambda.
+    operands.replaceAll(
+        operand ->
+            operand instanceof Lambda
+                ? new Operation(OperationType.OPERATOR_COALESCE, List.of(operand))
+                : operand);
     operands.add(
         0, new Lambda(names.size() == 1 ? names.get(0) : new Call("row", names), body, true));
     return new Call("invoke", operands);

@@ -12,6 +12,7 @@ import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.query.syntax.SqlNode;
 import dev.stagewrite.query.syntax.TableSource.DerivedTable;
+import dev.stagewrite.query.syntax.TableSource.Pivot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -54,6 +55,13 @@ public final class QueryEditor {
             SqlNode node = replaceChildren(original);
             if (original instanceof Select select) {
               node = keepColumnNames(select, (Select) node);
+            } else if (original instanceof Pivot pivot
+                && pivot.aggregates().size() > 1
+                && !pivot.equals(node)) {
+              // Several aggregates are named by their text.
+              node =
+                  ((Pivot) node)
+                      .withAggregates(keepNames(pivot.aggregates(), ((Pivot) node).aggregates()));
             }
             return type.isInstance(original)
                 ? rewriter.rewriteNode(type.cast(original), type.cast(node))
@@ -83,31 +91,45 @@ public final class QueryEditor {
   public AnalysisContext rewriteBound(
       Predicate<BoundExpression> filter,
       BiFunction<SqlExpression, BoundExpression, SqlExpression> rewriter) {
-    IdentityHashMap<SqlExpression, BoundExpression> forms =
-        context.getBoundForms().matchExpressions(filter);
-    return forms.isEmpty()
+    return rewriteEntries(context.getBoundForms().matchExpressions(filter), rewriter);
+  }
+
+  /** Rewrites each key of {@code entries}, given its value. */
+  public <V> AnalysisContext rewriteEntries(
+      IdentityHashMap<SqlExpression, V> entries,
+      BiFunction<SqlExpression, V, SqlExpression> rewriter) {
+    return entries.isEmpty()
         ? context
         : rewriteNodes(
             SqlExpression.class,
             (original, node) ->
-                forms.containsKey(original) ? rewriter.apply(node, forms.get(original)) : node);
+                entries.containsKey(original) ? rewriter.apply(node, entries.get(original)) : node);
+  }
+
+  /** Replaces the instance {@code target}. */
+  public AnalysisContext replaceNode(SqlNode target, SqlNode replacement) {
+    return rewriteTargets(SqlNode.class, List.of(target), node -> replacement);
   }
 
   /** Gives each changed item of {@code select} that has no alias its name in {@code original}. */
   @SuppressWarnings("ReferenceEquality")
   public Select keepColumnNames(Select original, Select select) {
-    if (select == original) {
-      return select;
-    }
-    List<Item> items = new ArrayList<>(select.items());
+    return select == original
+        ? select
+        : select.withItems(keepNames(original.items(), select.items()));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private List<Item> keepNames(List<Item> originalItems, List<Item> newItems) {
+    List<Item> items = new ArrayList<>(newItems);
     for (int index = 0; index < items.size(); index++) {
-      Item item = original.items().get(index);
+      Item item = originalItems.get(index);
       SqlExpression expression = items.get(index).expression();
       if (expression != item.expression() && item.isUnnamedColumn()) {
         items.set(index, new Item(getColumnName(item.expression()), expression));
       }
     }
-    return select.withItems(items);
+    return items;
   }
 
   private String getColumnName(SqlExpression expression) {
@@ -141,8 +163,12 @@ public final class QueryEditor {
     return Template.parseExpression(context.getEngine(), template).matchesExpression(expression);
   }
 
-  /** Returns {@code template} with {@code operand} as $1, unless the operand already matches it. */
-  public SqlExpression wrapOperand(String template, SqlExpression operand) {
-    return matchesTemplate(template, operand) ? operand : createExpression(template, operand);
+  /**
+   * Replaces {@code operand} in {@code parent} by {@code template} of it, unless it matches that.
+   */
+  public SqlExpression wrapOperand(SqlExpression parent, SqlExpression operand, String template) {
+    return matchesTemplate(template, operand)
+        ? parent
+        : NodeMapper.replaceNode(parent, operand, createExpression(template, operand));
   }
 }

@@ -53,7 +53,12 @@ public record RewriteRule(
             .findError()
             .map(error -> "is invalid: " + error.message())
             .orElseGet(
-                () -> "has the columns " + result.getColumns() + "; expected " + expectedColumns));
+                () ->
+                    "has the columns "
+                        + result.getColumns()
+                        + "; expected "
+                        + expectedColumns
+                        + ". Give each computed column an alias"));
   }
 
   private boolean keepsColumns(List<Column> expectedColumns, List<Column> columns) {

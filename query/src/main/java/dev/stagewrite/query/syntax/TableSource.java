@@ -135,6 +135,11 @@ public sealed interface TableSource extends SqlNode {
     public record Entry(
         List<String> serializedValues, @Nullable SqlExpression expression, String alias) {}
 
+    public Pivot withAggregates(List<Item> newAggregates) {
+      return new Pivot(
+          input, List.copyOf(newAggregates), valueNames, dimensions, groupNames, includesNulls);
+    }
+
     @Override
     public Pivot mapChildren(NodeMapper mapper) {
       return new Pivot(

@@ -7,7 +7,9 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.Optimizers;
+import dev.stagewrite.query.engine.PhysicalSettings;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import dev.stagewrite.query.type.SqlType;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -148,7 +150,7 @@ class EngineGuardsTest {
   }
 
   private static String queryGuardedRows(Engine engine, String sql) {
-    String guardedSql = EngineGuards.rewriteSql(engine, sql);
+    String guardedSql = RewritePipeline.rewriteSql(engine, sql, Map.of());
     assertThat(engine.describeQuery(guardedSql)).isEqualTo(engine.describeQuery(sql));
     PhysicalSettings.chooseSettings(engine, guardedSql, Optimizers.ALLOWED).applySettings(engine);
     return queryRows(engine, guardedSql);
@@ -190,7 +192,7 @@ class EngineGuardsTest {
           "SELECT id, s.b FROM (SELECT id, %s AS s FROM read_parquet(%s)) WHERE id > 1 AND s.b.x IS NOT NULL";
       SqlType type = SqlType.parse("STRUCT(a INTEGER, b STRUCT(x BIGINT, y BIGINT))");
       String expectedRows = "2|{'x': [7], 'y': NULL}";
-      assertThat(queryRows(engine, sql.formatted(EngineGuards.guardParquetColumn("s", type), path)))
+      assertThat(queryRows(engine, sql.formatted(Sql.guardParquetColumn("s", type), path)))
           .isEqualTo(expectedRows);
       assertThat(queryRows(engine, sql.formatted("s", path)))
           .as(OBSOLETE_MESSAGE)
@@ -212,7 +214,7 @@ class EngineGuardsTest {
           "CREATE TABLE t AS SELECT 1 AS id, DATE '2027-01-04' AS day, day::TIMESTAMPTZ AS instant");
       String sql = "SELECT " + condition + " FROM t";
       String guardedSql =
-          SubqueryCastGuard.rewriteSql(engine, sql, Map.of("t", engine.describeQuery("FROM t")));
+          RewritePipeline.rewriteSql(engine, sql, Map.of("t", engine.describeQuery("FROM t")));
 
       assertThat(queryRows(engine, guardedSql)).isEqualTo("true");
       assertThat(engine.describeQuery(guardedSql)).isEqualTo(engine.describeQuery(sql));
@@ -223,7 +225,7 @@ class EngineGuardsTest {
   private void assertRefused(String sql, String expectedRows, String expectedMessage) {
     try (Engine engine = openEngine("UTC")) {
       assertThat(queryRows(engine, sql)).as(OBSOLETE_MESSAGE).isNotEqualTo(expectedRows);
-      assertThatThrownBy(() -> EngineGuards.rewriteSql(engine, sql))
+      assertThatThrownBy(() -> RewritePipeline.rewriteSql(engine, sql, Map.of()))
           .hasMessageContaining(expectedMessage);
     }
   }
@@ -264,7 +266,7 @@ class EngineGuardsTest {
         assertThat(queryGuardedRows(engine, sql)).as(sql).isEqualTo(expectedRows);
       }
       String plainSql = "select /* unchanged */ id from t";
-      assertThat(EngineGuards.rewriteSql(engine, plainSql)).isEqualTo(plainSql);
+      assertThat(RewritePipeline.rewriteSql(engine, plainSql, Map.of())).isEqualTo(plainSql);
     }
   }
 }

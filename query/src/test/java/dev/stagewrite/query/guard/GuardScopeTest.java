@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +63,7 @@ class GuardScopeTest {
       })
   void keepsCorrectRows(String sql) {
     try (Engine engine = openEngine()) {
-      assertThat(queryRows(engine, EngineGuards.rewriteSql(engine, sql)))
+      assertThat(queryRows(engine, RewritePipeline.rewriteSql(engine, sql, Map.of())))
           .as(sql)
           .isEqualTo(queryRows(engine, sql));
     }
@@ -72,7 +74,7 @@ class GuardScopeTest {
     try (Engine engine = openEngine()) {
       String sql =
           "SELECT fee::DECIMAL(4, 2) AS fee FROM (VALUES (to_json('1.2346e1')), ('1.2346e1'::JSON)) v(fee)";
-      assertThat(queryRows(engine, EngineGuards.rewriteSql(engine, sql)))
+      assertThat(queryRows(engine, RewritePipeline.rewriteSql(engine, sql, Map.of())))
           .containsExactly("{'fee': 12.35}", "{'fee': 12.35}");
     }
   }
@@ -84,7 +86,7 @@ class GuardScopeTest {
           "SELECT "
               + "id IN (1, 2), ".repeat(400)
               + "id IN (SELECT 1), id IN ((SELECT 1) UNION (SELECT 2)) FROM c";
-      assertThat(ParserRefusals.parseMarkedLists(engine, sql).count()).isEqualTo(2);
+      assertThat(ParserRefusals.parseMarkedLists(engine, sql).count()).isEqualTo(1);
     }
   }
 
@@ -105,7 +107,7 @@ class GuardScopeTest {
           """)
   void refusesDefect(String sql, String expectedMessage) {
     try (Engine engine = openEngine()) {
-      assertThatThrownBy(() -> EngineGuards.rewriteSql(engine, sql))
+      assertThatThrownBy(() -> RewritePipeline.rewriteSql(engine, sql, Map.of()))
           .hasMessageContaining(expectedMessage);
     }
   }

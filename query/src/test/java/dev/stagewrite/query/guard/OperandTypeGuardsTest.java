@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ class OperandTypeGuardsTest {
           SELECT id, v FROM (SELECT id, [term] AS terms FROM e), unnest(terms) u(v) => 1|1 month;2|30 days
           SELECT id, day(v) FROM e, unnest([ts + term]) u(v) => 1|1;2|31
           SELECT id, (SELECT x AS term FROM (SELECT range AS x, -range AS term FROM range(3)) WHERE ts + e.term > ts ORDER BY term LIMIT 1) FROM e => 1|0;2|0
-          SELECT id, (SELECT count(*) FROM (SELECT DISTINCT ON (term) 0 AS term FROM range(3) r(term) WHERE ts + e.term > ts)) FROM e => 1|1;2|1
+          SELECT id, (SELECT count(*) FROM (SELECT DISTINCT ON (term) 0 AS term FROM range(3) r(term) WHERE ts + e.term > ts ORDER BY term)) FROM e => 1|1;2|1
           SELECT id, (SELECT max(term) FROM range(3) r(term)), (SELECT count(*) FROM e i WHERE i.term = o.term) FROM e o GROUP BY id, term => 1|2|2;2|2|2
           SELECT id, (SELECT list_transform([1], lambda term: term + 1)[1] + day(ts + e.term)) FROM e => 1|3;2|33
           SELECT id, (SELECT day(ts + term) FROM range(3) GROUP BY day(ts + term)) FROM e => 1|1;2|31
@@ -73,19 +74,12 @@ class OperandTypeGuardsTest {
           FROM (VALUES (1, INTERVAL 1 MONTH), (2, INTERVAL 30 DAY)) v(id, term)
           """);
       Map<String, List<Column>> inputs = Map.of("e", engine.describeQuery("FROM e"));
-      // The planner and local queries apply the guards in opposite orders.
-      for (String guardedSql :
-          List.of(
-              SubqueryCastGuard.rewriteSql(
-                  engine, EngineGuards.rewriteSql(engine, sql, inputs), inputs),
-              EngineGuards.rewriteSql(
-                  engine, SubqueryCastGuard.rewriteSql(engine, sql, inputs), inputs))) {
-        assertThat(
-                engine.query(
-                    "SELECT concat_ws('|', *COLUMNS(*)) FROM (" + guardedSql + ")",
-                    row -> row.getString(1)))
-            .containsExactlyInAnyOrder(expectedRows.split(";"));
-      }
+      String guardedSql = RewritePipeline.rewriteSql(engine, sql, inputs);
+      assertThat(
+              engine.query(
+                  "SELECT concat_ws('|', *COLUMNS(*)) FROM (" + guardedSql + ")",
+                  row -> row.getString(1)))
+          .containsExactlyInAnyOrder(expectedRows.split(";"));
     }
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +33,7 @@ class RangeFrameGuardTest {
       })
   void mirrorsFrameAndKeepsValues(String call, String order, String expectedValues) {
     try (Engine engine = new Engine(directory, 1)) {
-      String sql = EngineGuards.rewriteSql(engine, formatQuery(call, order));
+      String sql = RewritePipeline.rewriteSql(engine, formatQuery(call, order), Map.of());
 
       assertThat(sql).doesNotContain("PRECEDING");
       assertThat(String.join(" ", engine.query(sql, row -> row.getString(1))))
@@ -43,7 +45,7 @@ class RangeFrameGuardTest {
   @CsvSource({"rank()", "lag(v)"})
   void keepsOrderOfFunctionWithoutFrame(String call) {
     try (Engine engine = new Engine(directory, 1)) {
-      assertThat(EngineGuards.rewriteSql(engine, formatQuery(call, "k")))
+      assertThat(RewritePipeline.rewriteSql(engine, formatQuery(call, "k"), Map.of()))
           .isEqualTo(formatQuery(call, "k"));
     }
   }
@@ -52,7 +54,7 @@ class RangeFrameGuardTest {
   @CsvSource({"json_group_array(v)", "'json_group_object(v, k)'", "variant_group_array(v)"})
   void refusesMacroWhoseOrderWouldBeReversed(String call) {
     try (Engine engine = new Engine(directory, 1)) {
-      assertThatThrownBy(() -> EngineGuards.rewriteSql(engine, formatQuery(call, "k")))
+      assertThatThrownBy(() -> RewritePipeline.rewriteSql(engine, formatQuery(call, "k"), Map.of()))
           .hasMessageContaining("Use list()");
     }
   }
@@ -66,7 +68,9 @@ class RangeFrameGuardTest {
           SELECT DISTINCT k, count(*) OVER (ORDER BY k DESC NULLS LAST RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
           FROM (SELECT nullif(range % 4, 0) AS k FROM range(10000)) ORDER BY k DESC NULLS LAST""";
 
-      assertThat(engine.query(EngineGuards.rewriteSql(engine, sql), row -> row.getLong(2)))
+      assertThat(
+              engine.query(
+                  RewritePipeline.rewriteSql(engine, sql, Map.of()), row -> row.getLong(2)))
           .containsExactly(0L, 2500L, 5000L, 10000L);
     }
   }

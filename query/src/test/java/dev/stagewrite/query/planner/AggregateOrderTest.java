@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.query.engine.CteInliningGuard;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.engine.MemoryPool;
@@ -12,10 +13,9 @@ import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.execution.BatchRunner;
 import dev.stagewrite.query.execution.EngineCache;
 import dev.stagewrite.query.execution.JobRunner;
-import dev.stagewrite.query.guard.CteInliningGuard;
-import dev.stagewrite.query.guard.EngineGuards;
 import dev.stagewrite.query.order.AggregateOrderGuard;
 import dev.stagewrite.query.order.UndividedQueries;
+import dev.stagewrite.query.pipeline.RewritePipeline;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -200,7 +200,7 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           """;
       assertThat(
               CteInliningGuard.enableSafeOptimizers(
-                  engine, EngineGuards.rewriteSql(engine, sql), Optimizers.ALLOWED))
+                  engine, RewritePipeline.rewriteSql(engine, sql, Map.of()), Optimizers.ALLOWED))
           .contains("cte_inlining");
     }
   }

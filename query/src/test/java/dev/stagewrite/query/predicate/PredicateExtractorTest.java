@@ -2,14 +2,15 @@ package dev.stagewrite.query.predicate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stagewrite.core.Json;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.EngineSettings;
-import dev.stagewrite.query.engine.Sql;
-import java.io.IOException;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlParser;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,8 +53,7 @@ class PredicateExtractorTest {
     return engine;
   }
 
-  private static List<InputFilter> extractFilters(Engine engine, String condition)
-      throws IOException {
+  private static List<InputFilter> extractFilters(Engine engine, String condition) {
     String sql =
         engine
             .query("EXPLAIN (SQL) FROM source WHERE " + condition, row -> row.getString(2))
@@ -62,18 +62,16 @@ class PredicateExtractorTest {
     for (int index = 0; index < columns.size(); index++) {
       sql = sql.replace("r0.column" + index, columns.get(index).name());
     }
-    String json =
-        engine
-            .query(
-                "SELECT json_serialize_sql(" + Sql.quoteLiteral(sql) + ", skip_null := true)",
-                row -> row.getString(1))
-            .get(0);
-    return PredicateExtractor.extractFilters(
-        engine, Json.MAPPER.readTree(json).findValues("where_clause"), columns);
+    List<SqlExpression> conditions =
+        SqlParser.parseQuery(engine, sql).findNodes(Select.class).stream()
+            .map(Select::where)
+            .filter(Objects::nonNull)
+            .toList();
+    return PredicateExtractor.extractFilters(engine, conditions, columns);
   }
 
   /** Returns the number of rows that only the predicate accepts. */
-  private static long countExtraRows(Engine engine, String condition) throws IOException {
+  private static long countExtraRows(Engine engine, String condition) {
     String predicate =
         InputFilter.combineFilters(InputFilter.Operator.AND, extractFilters(engine, condition))
             .formatCondition();
@@ -85,7 +83,7 @@ class PredicateExtractorTest {
   }
 
   @Test
-  void derivesExactPredicatesInUtc() throws IOException {
+  void derivesExactPredicatesInUtc() {
     try (Engine engine = openEngine("UTC")) {
       for (String condition :
           List.of(
@@ -109,7 +107,7 @@ class PredicateExtractorTest {
 
   /** In São Paulo, the offset changed at midnight on 2018-02-18 and 2018-11-04. */
   @Test
-  void acceptsEveryMatchingRowAroundOffsetChanges() throws IOException {
+  void acceptsEveryMatchingRowAroundOffsetChanges() {
     Random random = new Random(1);
     try (Engine engine = openEngine("America/Sao_Paulo")) {
       for (String term : TERMS) {

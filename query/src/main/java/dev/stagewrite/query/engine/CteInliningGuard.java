@@ -1,8 +1,5 @@
-package dev.stagewrite.query.guard;
+package dev.stagewrite.query.engine;
 
-import dev.stagewrite.query.analysis.PlanJson;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Optimizers;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -44,7 +41,7 @@ public final class CteInliningGuard {
 
   private static List<String> listOperators(Engine engine, String sql, Set<String> optimizers) {
     engine.enableOnlyOptimizers(optimizers);
-    return PlanJson.explainSql(engine, sql).findValuesAsText("name");
+    return new PhysicalPlan(engine, sql).getOperatorNames();
   }
 
   private static boolean hasCopies(List<String> original, List<String> inlined) {

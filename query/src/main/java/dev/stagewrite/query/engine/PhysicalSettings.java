@@ -1,7 +1,5 @@
-package dev.stagewrite.query.guard;
+package dev.stagewrite.query.engine;
 
-import dev.stagewrite.query.analysis.PlanJson;
-import dev.stagewrite.query.engine.Engine;
 import java.util.Set;
 
 /**
@@ -20,7 +18,7 @@ public record PhysicalSettings(Set<String> optimizers, long nestedLoopThreshold)
     Set<String> safeOptimizers = CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers);
     return new PhysicalSettings(
         safeOptimizers,
-        RangeJoinGuard.countFaultyJoins(PlanJson.explainSql(engine, sql)) > 0
+        new PhysicalPlan(engine, sql).getFaultyJoinCount() > 0
             ? Long.MAX_VALUE
             : Engine.DEFAULT_NESTED_LOOP_THRESHOLD);
   }

@@ -1,0 +1,77 @@
+package dev.stagewrite.query.syntax;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.JsonObject;
+import dev.stagewrite.query.engine.Sql;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+class SyntaxReaderTest {
+  private static Engine engine;
+
+  @BeforeAll
+  static void openEngine(@TempDir Path directory) {
+    engine = new Engine(directory, 1);
+  }
+
+  @AfterAll
+  static void closeEngine() {
+    engine.close();
+  }
+
+  private static String queryText(String template, String sql) {
+    return engine.query(template.formatted(Sql.quoteLiteral(sql)), row -> row.getString(1)).get(0);
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "statements.txt", delimiter = '\t', quoteCharacter = '`')
+  void printsTheSameTextAsDuckDb(String sql) {
+    Query query = SqlParser.parseQuery(engine, sql);
+    assertThat(SyntaxPrinter.formatQuery(engine, query))
+        .isEqualTo(queryText("SELECT json_deserialize_sql(json_serialize_sql(%s))", sql));
+    assertThat(query.listNodes())
+        .allSatisfy(node -> assertThat(node.mapChildren(child -> child)).isEqualTo(node));
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "statements.txt", delimiter = '\t', quoteCharacter = '`')
+  void refusesEveryRenamedKey(String sql) {
+    String json = queryText("SELECT json_serialize_sql(%s, skip_default := true)::VARCHAR", sql);
+    // The reader does not interpret the parameter map and the types of constants.
+    Set<String> uninterpretedKeys = Set.of("key", "value", "id", "is_null");
+    Pattern.compile("\"(\\w+)\":")
+        .matcher(json)
+        .results()
+        .map(match -> match.group(1))
+        .distinct()
+        .filter(key -> !uninterpretedKeys.contains(key))
+        .forEach(
+            key -> {
+              JsonNode renamed =
+                  JsonObject.parseText(json.replace("\"" + key + "\":", "\"new_" + key + "\":"));
+              assertThatThrownBy(() -> SyntaxReader.readStatements(renamed), "key %s", key)
+                  .isInstanceOf(StagewriteException.class);
+            });
+  }
+
+  @Test
+  void printsExpressionsBeyondTheDepthOfDuckDbJson() {
+    Query query =
+        SqlParser.parseQuery(
+            engine, "SELECT " + "abs(1 + ".repeat(100) + "0" + ")".repeat(100) + " AS n");
+    assertThat(engine.query(SyntaxPrinter.formatQuery(engine, query), row -> row.getInt("n")))
+        .containsExactly(100);
+  }
+}
