@@ -167,7 +167,7 @@ public final class Engine implements AutoCloseable {
         INVALID_INPUT_PATTERN.matcher(message).lookingAt()
             ? ErrorCode.INVALID_INPUT
             : ErrorCode.FAILURE,
-        message,
+        ErrorMessages.formatMessage(message),
         failure);
   }
 

@@ -2,6 +2,7 @@ package dev.stagewrite.query.syntax;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.engine.ErrorMessages;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -36,6 +37,6 @@ public record SqlError(String type, String message, TextSpan span) {
         type.equals("internal")
             ? "Unsupported SQL, whose plan DuckDB cannot serialize (as for a CTE with USING KEY)"
             : "Invalid SQL",
-        message);
+        ErrorMessages.formatMessage(message));
   }
 }
