@@ -1,5 +1,7 @@
 # CSV inputs
 
+[text-inputs-on-workers.md](text-inputs-on-workers.md) replaces the parser and the attachment described here.
+
 Small inputs such as rate tables come from spreadsheets. They are parsed once, at submit, into a Parquet
 attachment of the plan, so that no batch can guess another dialect or type.
 

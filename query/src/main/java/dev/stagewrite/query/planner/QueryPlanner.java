@@ -33,12 +33,12 @@ import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.relation.ExpressionFactory;
 import dev.stagewrite.query.sink.OutputTypes;
-import dev.stagewrite.query.source.CsvSource;
 import dev.stagewrite.query.source.InputLocator;
 import dev.stagewrite.query.source.InputResolver;
 import dev.stagewrite.query.source.InputSource;
 import dev.stagewrite.query.source.ReadOptions;
 import dev.stagewrite.query.source.TextSettings;
+import dev.stagewrite.query.source.TextSource;
 import dev.stagewrite.query.source.TruncatedSource;
 import java.util.HashSet;
 import java.util.List;
@@ -212,7 +212,7 @@ public final class QueryPlanner {
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     BoundQuery query =
-        CsvSource.explainEmptyColumns(
+        TextSource.explainEmptyColumns(
             sources.values(), () -> RewritePipeline.bindQuery(engine, original, schemas));
     SelectStatement statement = query.getStatement();
     sources.keySet().retainAll(query.getScannedInputs());
@@ -220,13 +220,13 @@ public final class QueryPlanner {
     Set<String> tableNames =
         head.map(table -> listColumnNames(table.metadata().schema())).orElse(Set.of());
     Schema resultSchema =
-        CsvSource.assignTextTypes(
+        TextSource.assignTextTypes(
             sources.values(),
             OutputTypes.toSchema(engine, statement.sql(), keepsNanoseconds),
             tableNames);
     checkCsvHeaders(query, sources, resultSchema, tableNames);
     TableDefinition table =
-        CsvSource.explainEmptyColumns(
+        TextSource.explainEmptyColumns(
             sources.values(),
             () ->
                 SchemaAssigner.assignDefinition(
@@ -332,8 +332,8 @@ public final class QueryPlanner {
       Set<String> tableNames) {
     sources.forEach(
         (name, source) -> {
-          if (source instanceof CsvSource csv) {
-            csv.checkHeader(
+          if (source instanceof TextSource text) {
+            text.checkHeader(
                 columnNames -> query.usesColumnNames(name, columnNames),
                 listColumnNames(resultSchema),
                 tableNames);

@@ -61,7 +61,7 @@ final class FileSources {
                 .findOptions(name, files)
                 .<InputSource>map(
                     options ->
-                        new CsvSource(
+                        new TextSource(
                             environment,
                             options,
                             locations,

@@ -5,7 +5,6 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.parquet.ParquetFooter;
 import java.io.IOException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
@@ -29,6 +28,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the data files below a prefix, and refuses a prefix whose files would give missing or
@@ -37,13 +37,21 @@ import java.util.stream.Collectors;
 public final class InputListing {
   static final Pattern HIDDEN_PATTERN =
       Pattern.compile("(?:^|/)(?:\\.|_(?![^/]*=[^/]*/))|\\._COPYING_$");
-  private static final Pattern GLOB_PATTERN = Pattern.compile("[*?\\[{]");
   private static final List<String> EXTENSIONS =
       List.of(".parquet", ".csv", ".tsv", ".jsonl", ".ndjson");
 
   private InputListing() {}
 
   static FileListing listFiles(Environment environment, String name, Location prefix) {
+    return listFiles(environment, name, prefix, null);
+  }
+
+  /**
+   * Lists the files that {@code glob}, whose directory is {@code prefix}, selects; null selects
+   * all.
+   */
+  static FileListing listFiles(
+      Environment environment, String name, Location prefix, @Nullable InputGlob glob) {
     Supplier<List<ObjectInfo>> listing =
         environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
     boolean areAncestorsReadable = TableDirectories.checkAncestors(environment, name, prefix);
@@ -53,7 +61,10 @@ public final class InputListing {
     }
     Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
     for (ObjectInfo object : listing.get()) {
-      objectsByPath.put(prefix.relativize(object.location()).orElse(""), object);
+      String path = prefix.relativize(object.location()).orElse("");
+      if (glob == null || glob.mayAffectFiles(path)) {
+        objectsByPath.put(path, object);
+      }
     }
     UncommittedWrites writes = new UncommittedWrites(name, prefix, objectsByPath);
     List<ObjectInfo> files = new ArrayList<>();
@@ -64,7 +75,7 @@ public final class InputListing {
           TableDirectories.checkDescendant(name, prefix, path);
           if (HIDDEN_PATTERN.matcher(path).find()) {
             writes.checkHiddenFile(path);
-          } else if (!markerPaths.contains(path)) {
+          } else if (!markerPaths.contains(path) && (glob == null || glob.matchesPath(path))) {
             findCopy(name, object, path, objectsByPath).ifPresent(problems::add);
             writes.checkDataFile(path);
             if (!areAncestorsReadable) {
@@ -95,17 +106,6 @@ public final class InputListing {
                     || path.endsWith("_$folder$")
                     || Objects.toString(paths.ceiling(path + "/"), "").startsWith(path + "/"))
         .collect(Collectors.toSet());
-  }
-
-  static StagewriteException createNoFilesException(String name, Location prefix) {
-    return StagewriteException.ofInvalidInput(
-        "Input '%s' has no files at %s%s",
-        name,
-        prefix,
-        GLOB_PATTERN.matcher(prefix.uri()).find()
-            ? ". Glob patterns are not supported: give the directory and filter in the query, or repeat --input for each file. "
-                + ParquetFooter.SUPPORTED_INPUTS
-            : "");
   }
 
   /** Transfer programs and editors append a suffix to the name of the file that they copy. */

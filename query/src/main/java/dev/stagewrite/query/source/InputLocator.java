@@ -272,7 +272,12 @@ public final class InputLocator {
           name,
           given);
     }
-    throw InputListing.createNoFilesException(name, prefix);
+    return InputGlob.parseGlob(name, given)
+        .map(glob -> InputListing.listFiles(environment, name, glob.getPrefix(), glob))
+        .filter(matches -> !matches.equals(FileListing.EMPTY))
+        .orElseThrow(
+            () ->
+                StagewriteException.ofInvalidInput("Input '%s' has no files at %s", name, prefix));
   }
 
   /** A response to HEAD has no error code, so only a GET tells absence from a gateway's 404. */

@@ -238,7 +238,7 @@ class InspectionTest {
   void checkReadsInputsTheBaseAndTheVersionAsItWouldBePublished() throws IOException {
     publishJob(createRequest("first", "SELECT id FROM events WHERE id < 10"));
     Location totals =
-        Location.of(Files.writeString(root.resolve("totals.csv"), "name,row_count\nall,30\n"));
+        Location.of(Files.writeString(root.resolve("totals.csv"), "name,row_count\nevents,30\n"));
     String counts =
         "SELECT [(SELECT count(*) FROM T), (SELECT count(*) FROM base), (SELECT count(*) FROM \"in voices\"), (SELECT count(*) FROM Events), (SELECT row_count FROM totals)] AS counts";
     Job job =

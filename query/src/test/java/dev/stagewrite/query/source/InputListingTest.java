@@ -158,7 +158,6 @@ class InputListingTest extends InputTestBase {
   @Test
   void namesSupportedInputsForGlobAndOtherFormat() throws IOException {
     fixture.writeFile("in/0.json", "{\"id\": 1234567890}".getBytes(UTF_8));
-    assertInvalid(() -> fixture.openInput("in/*.parquet"), "Glob", "directory");
     assertInvalid(() -> fixture.openInput("in"), "0.json", "Iceberg table", "CSV");
   }
 }

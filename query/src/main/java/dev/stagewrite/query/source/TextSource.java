@@ -37,7 +37,7 @@ import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** CSV or JSON files. The plan fixes their types, and the workers read and check every row. */
-public final class CsvSource implements InputSource {
+public final class TextSource implements InputSource {
   private final TextOptions options;
   private final int excludedFileCount;
   private final TextSchema schema;
@@ -54,7 +54,7 @@ public final class CsvSource implements InputSource {
    *
    * @param timeZone that of {@code TIMESTAMPTZ} values without an offset
    */
-  CsvSource(
+  TextSource(
       Environment environment,
       TextOptions options,
       List<Location> locations,
@@ -163,10 +163,10 @@ public final class CsvSource implements InputSource {
         options.formatArgument("header=true"));
   }
 
-  private static Stream<CsvSource> selectSourcesWithEmptyColumns(Collection<InputSource> sources) {
+  private static Stream<TextSource> selectSourcesWithEmptyColumns(Collection<InputSource> sources) {
     return sources.stream()
-        .filter(CsvSource.class::isInstance)
-        .map(CsvSource.class::cast)
+        .filter(TextSource.class::isInstance)
+        .map(TextSource.class::cast)
         .filter(source -> !source.listEmptyColumns().isEmpty());
   }
 
