@@ -40,6 +40,17 @@ def test_publishes_once_and_reports_profile_and_history(cluster, client, table, 
         reader.abort_job(table, "first")
 
 
+def test_sends_json_options(client, table, tmp_path):
+    (tmp_path / "events.jsonl").write_text('{"id": 1}\n{"id": 2}\n{"id":')
+    query = Query(
+        table=table,
+        sql="FROM events WHERE error IS NULL",
+        inputs={"events": f"file://{tmp_path}/*.jsonl"},
+        json_options={"events": ["error-column=error"]},
+    )
+    assert client.run_job(query, "first").result.row_count == 2
+
+
 def test_sends_options(cluster, client, table, tmp_path):
     rates = tmp_path / "rates.csv"
     rates.write_text("id,rate\n1,10\n2,n/a\n3,30\n")

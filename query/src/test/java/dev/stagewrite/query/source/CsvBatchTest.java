@@ -89,6 +89,33 @@ class CsvBatchTest extends TextTestBase {
   }
 
   @Test
+  void failsIfAMalformedQuoteMisleadsTheNextBatch() {
+    PinnedInput input = pinFile("t.csv", "id,a\n1,\",,\"b\n2,\"\n3,y\nz\"\n", "error-column=error");
+    assertThat(fixture.readRows(input)).hasSize(2);
+    assertInvalid(() -> readInRanges(input, 6), "--batch-size 0");
+  }
+
+  @Test
+  void keepsRowOrderAndFileValuesAcrossChunks() {
+    String header =
+        IntStream.range(1, 400)
+            .mapToObj(index -> ",c" + index)
+            .collect(Collectors.joining("", "id", "\n"));
+    for (int part = 0; part < 2; part++) {
+      writeFile(
+          "in/part=" + part + "/t.csv",
+          IntStream.range(6000 * part, 6000 * (part + 1))
+              .mapToObj(id -> id + ",".repeat(399))
+              .collect(Collectors.joining("\n", header, "")));
+    }
+    assertThat(
+            fixture.queryInput(
+                "in",
+                "SELECT list(id) = range(12000) AS is_ordered, bool_and(part = id // 6000) AS has_parts FROM t"))
+        .containsExactly("true|true");
+  }
+
+  @Test
   void dividesFileWithoutQuotesEvenly() {
     PinnedInput input =
         pinFile("t.csv", "id,note\n" + ("1," + "x".repeat(97) + "\n").repeat(45_000));
