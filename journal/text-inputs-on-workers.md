@@ -48,3 +48,10 @@ docs/text-inputs.md. Their costs are known: a total with an ordinary key is data
 name such as `Total Quality Logistics` beside an empty cell needs `totals=data`.
 
 A column without values has the NULL type. A new table would make that an `int`, which the next night's comments do not fit, so it becomes a `string`.
+
+## Speed
+
+Copying 4 GB of CSV to a table ran at 39 to 50 MB/s for each core on a busy machine, against a target of 50. Five earlier runs gave 35 to 38, and a sixth
+only 20. The profile is flat: 42% is Java, of which finding cells takes 8 points and total words 6; 30% is DuckDB, and 14% the kernel.
+Writing the local Parquet without dictionaries gained nothing, and was reverted. Remembering the latest name with a total word, such as that
+carrier's, spares a pattern that had a fifth of the Java samples, but its gain in wall time was within the noise.
