@@ -35,44 +35,57 @@ final class FractionCodec {
   private FractionCodec() {}
 
   static String encodeFraction(Fraction value) {
-    boolean isInverted = value.getSign() < 0;
+    boolean isNegative = value.getSign() < 0;
     if (!value.isFinite()) {
       return String.valueOf(
-          value.isNaN() ? NAN : isInverted ? NEGATIVE_INFINITY : POSITIVE_INFINITY);
+          value.isNaN() ? NAN : isNegative ? NEGATIVE_INFINITY : POSITIVE_INFINITY);
     }
-    StringBuilder text = new StringBuilder().append(isInverted ? NEGATIVE : NON_NEGATIVE);
-    Fraction rest = isInverted ? value.negate() : value;
-    while (rest.isFinite()) {
-      rest = appendIntegerPart(text, rest, isInverted ? MAXIMUM_DIGIT : 0);
-      isInverted = !isInverted;
+    StringBuilder text = new StringBuilder().append(isNegative ? NEGATIVE : NON_NEGATIVE);
+    int mask = isNegative ? MAXIMUM_DIGIT : 0;
+    Fraction rest = isNegative ? value.negate() : value;
+    for (; !rest.isNarrow() && rest.isFinite(); mask ^= MAXIMUM_DIGIT) {
+      BigInteger[] division = rest.getNumerator().divideAndRemainder(rest.getDenominator());
+      appendWideTerm(text, division[0], mask);
+      rest = Fraction.of(rest.getDenominator(), division[1]);
     }
-    return text.append(isInverted ? INVERTED_END : END).toString();
+    long dividend = rest.getNarrowNumerator();
+    for (long divisor = rest.getNarrowDenominator(); divisor != 0; mask ^= MAXIMUM_DIGIT) {
+      long term = dividend / divisor;
+      long remainder = dividend - term * divisor;
+      appendTerm(text, term, mask);
+      dividend = divisor;
+      divisor = remainder;
+    }
+    return text.append(mask == 0 ? END : INVERTED_END).toString();
   }
 
-  /** Returns the inverse of the fractional part of {@code value}. */
-  private static Fraction appendIntegerPart(StringBuilder text, Fraction value, int mask) {
-    if (value.isNarrow()) {
-      long denominator = value.getNarrowDenominator();
-      appendTerm(text, BigInteger.valueOf(value.getNarrowNumerator() / denominator), mask);
-      return Fraction.of(denominator, value.getNarrowNumerator() % denominator);
+  private static void appendTerm(StringBuilder text, long term, int mask) {
+    int digitCount =
+        term < LENGTH_OFFSET
+            ? 1
+            : appendLength(text, Long.SIZE - Long.numberOfLeadingZeros(term), mask);
+    for (int index = digitCount - 1; index >= 0; index--) {
+      appendDigit(text, (int) (term >> (index * DIGIT_BITS)) & MAXIMUM_DIGIT, mask);
     }
-    BigInteger[] division = value.getNumerator().divideAndRemainder(value.getDenominator());
-    appendTerm(text, division[0], mask);
-    return Fraction.of(value.getDenominator(), division[1]);
   }
 
-  private static void appendTerm(StringBuilder text, BigInteger term, int mask) {
-    int digitCount = (term.bitLength() + DIGIT_BITS - 1) / DIGIT_BITS;
-    if (digitCount <= 1 && term.intValue() < LENGTH_OFFSET) {
-      appendDigit(text, term.intValue(), mask);
+  private static void appendWideTerm(StringBuilder text, BigInteger term, int mask) {
+    if (term.bitLength() < Long.SIZE) {
+      appendTerm(text, term.longValue(), mask);
       return;
     }
+    for (int index = appendLength(text, term.bitLength(), mask) - 1; index >= 0; index--) {
+      appendDigit(text, term.shiftRight(index * DIGIT_BITS).intValue() & MAXIMUM_DIGIT, mask);
+    }
+  }
+
+  /** Returns the digit count of a term with {@code bitCount} bits. */
+  private static int appendLength(StringBuilder text, int bitCount, int mask) {
+    int digitCount = (bitCount + DIGIT_BITS - 1) / DIGIT_BITS;
     for (int header = LENGTH_OFFSET + digitCount; header >= 0; header -= MAXIMUM_DIGIT) {
       appendDigit(text, Math.min(header, MAXIMUM_DIGIT), mask);
     }
-    for (int index = digitCount - 1; index >= 0; index--) {
-      appendDigit(text, term.shiftRight(index * DIGIT_BITS).intValue() & MAXIMUM_DIGIT, mask);
-    }
+    return digitCount;
   }
 
   private static void appendDigit(StringBuilder text, int digit, int mask) {
