@@ -1,5 +1,17 @@
 package dev.stagewrite.query.estimate;
 
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.TableSource.TableFunction;
+import dev.stagewrite.query.syntax.TableSource.ValueRows;
+import dev.stagewrite.query.syntax.TableSource;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.relation.Aggregate;
@@ -51,7 +63,7 @@ public final class Estimator {
   /** Returns the estimate of {@code operator}, which is not a scan. */
   public static Estimate estimateOperator(Operator operator, List<Estimate> inputs) {
     if (inputs.isEmpty()) {
-      double rowCount = countGeneratedRows(((OpaqueQuery) operator).query().getTree());
+      double rowCount = ((OpaqueQuery) operator).query().findTree(Query.class).map(query -> query.body() instanceof Select select ? countGeneratedRows(select.from().source()) : 1).orElse(1.0);
       return new Estimate(rowCount, rowCount, Map.of());
     }
     Map<String, ColumnEstimate> columns = new HashMap<>();
@@ -64,7 +76,7 @@ public final class Estimator {
     if (operator instanceof Filter filter) {
       double selectivity =
           filter.conditions().stream()
-              .mapToDouble(condition -> estimateSelectivity(condition, total))
+              .mapToDouble(condition -> condition.findTree(SqlExpression.class).map(tree -> estimateSelectivity(tree, total)).orElse(DEFAULT_SELECTIVITY))
               .reduce(1, (left, right) -> left * right);
       return new Estimate(total.rowCount() * selectivity, total.unfilteredRowCount(), columns);
     } else if (operator instanceof Project project) {
@@ -120,24 +132,26 @@ public final class Estimator {
     };
   }
 
-  private static double estimateSelectivity(Expression condition, Estimate input) {
-    JsonNode tree = condition.getTree();
-    // DuckDB puts the column of a comparison with constants first.
-    JsonNode operand = tree.has("children") ? tree.path("children").path(0) : tree.path("left");
-    ColumnEstimate column =
-        SyntaxTrees.findColumn(operand)
-            .filter(unused -> tree.findValues("column_names").size() == 1)
-            .map(input::getColumn)
-            .orElse(ColumnEstimate.UNKNOWN);
-    double equalFraction =
-        Double.isFinite(column.distinctCount()) ? 1 / column.distinctCount() : DEFAULT_SELECTIVITY;
-    return switch (PlanJson.getType(tree)) {
-      case "COMPARE_EQUAL" -> operand.equals(tree.path("right")) ? 1 : equalFraction;
-      case "COMPARE_IN" -> Math.min(1, equalFraction * (tree.path("children").size() - 1));
-      case "COMPARE_NOTEQUAL", "COMPARE_NOT_IN", "OPERATOR_IS_NOT_NULL", "OPERATOR_NOT" -> 1;
-      default -> DEFAULT_SELECTIVITY;
-    };
-  }
+private static double estimateSelectivity(SqlExpression condition, Estimate input) {
+if (condition instanceof Comparison comparison) {
+return switch (comparison.type()) {
+case COMPARE_EQUAL -> comparison.left().equals(comparison.right()) ? 1 : estimateEqualFraction(condition, input);
+case COMPARE_NOTEQUAL -> 1;
+default -> DEFAULT_SELECTIVITY;
+}; }
+if (!(condition instanceof Operation operation)) { return DEFAULT_SELECTIVITY; }
+return switch (operation.type()) {
+case COMPARE_IN -> Math.min(1, estimateEqualFraction(condition, input) * (operation.operands().size() - 1));
+case COMPARE_NOT_IN, OPERATOR_IS_NOT_NULL, OPERATOR_NOT -> 1;
+default -> DEFAULT_SELECTIVITY;
+};
+}
+
+private static double estimateEqualFraction(SqlExpression comparison, Estimate input) {
+// DuckDB puts the column of a comparison with constants first.
+ColumnEstimate column = SyntaxTrees.findColumn(comparison.listChildren().get(0))
+.filter(unused -> comparison.findNodes(ColumnReference.class).size() == 1).map(input::getColumn).orElse(ColumnEstimate.UNKNOWN);
+return Double.isFinite(column.distinctCount()) ? 1 / column.distinctCount() : DEFAULT_SELECTIVITY; }
 
   private static ColumnEstimate estimateItem(Expression item, Estimate input) {
     if (item.isVolatile() || item.hasUnnest()) {
@@ -150,39 +164,35 @@ public final class Estimator {
                 ColumnEstimate.UNKNOWN.withDistinctCount(
                     Math.min(
                         input.countGroups(item.getColumns()),
-                        countPeriods(item.getTree(), input))));
+                        item.findTree(SqlExpression.class).map(tree -> countPeriods(tree, input)).orElse(Double.POSITIVE_INFINITY))));
   }
 
   /** Returns the number of values of a date function of one column; else infinity. */
-  private static double countPeriods(JsonNode tree, Estimate input) {
-    List<JsonNode> arguments =
-        tree.has("child") ? List.of(tree.path("child")) : SyntaxTrees.listArguments(tree);
-    if (arguments.isEmpty()) {
-      return Double.POSITIVE_INFINITY;
-    }
-    String name =
-        tree.has("child")
-            ? tree.path("type_expr").path("type_name").asText()
-            : SyntaxTrees.getFunctionName(tree);
-    String unit = name.equals("date_trunc") ? arguments.get(0).findPath("text").asText() : name;
-    Double unitSeconds = UNIT_SECONDS.get(unit.toLowerCase(Locale.ROOT));
-    JsonNode operand = arguments.get(arguments.size() - 1);
-    Optional<String> column = SyntaxTrees.findColumn(operand);
-    if (column.isPresent() && unitSeconds != null) {
-      return ColumnEstimate.measureSpan(input.getColumn(column.get()).range()) / unitSeconds + 2;
-    }
-    return arguments.size() == 1 ? countPeriods(operand, input) : Double.POSITIVE_INFINITY;
-  }
+private static double countPeriods(SqlExpression tree, Estimate input) {
+if (tree instanceof Cast cast) { return countPeriods(cast.type().getName(), List.of(cast.operand()), input); }
+if (!(tree instanceof Call call) || call.arguments().isEmpty()) { return Double.POSITIVE_INFINITY; }
+String unit = call.hasName("date_trunc") ? call.getOperand(0).findNodes(Literal.class).stream().map(Literal::text).findFirst().orElse("") : call.getName();
+return countPeriods(unit, call.listOperands(), input);
+}
 
-  private static double countGeneratedRows(JsonNode query) {
-    JsonNode table = query.path("from_table");
+private static double countPeriods(String unit, List<SqlExpression> arguments, Estimate input) {
+Double unitSeconds = UNIT_SECONDS.get(unit.toLowerCase(Locale.ROOT));
+SqlExpression operand = arguments.get(arguments.size() - 1);
+Optional<String> column = SyntaxTrees.findColumn(operand);
+if (column.isPresent() && unitSeconds != null) {
+return ColumnEstimate.measureSpan(input.getColumn(column.get()).range()) / unitSeconds + 2;
+}
+return arguments.size() == 1 ? countPeriods(operand, input) : Double.POSITIVE_INFINITY; }
+
+  private static double countGeneratedRows(TableSource source) {
+if (!(source instanceof TableFunction function && function.call() instanceof Call call)) { return source instanceof ValueRows values ? values.rows().size() : 1; }
     double[] bounds =
-        SyntaxTrees.listArguments(table.path("function")).stream()
+        call.listOperands().stream()
             .flatMapToLong(argument -> SyntaxTrees.findInteger(argument).stream())
             .asDoubleStream()
             .toArray();
     return switch (bounds.length) {
-      case 0 -> Math.max(1, table.path("values").size());
+      case 0 -> 1;
       case 1 -> Math.abs(bounds[0]);
       default ->
           Math.abs(bounds[1] - bounds[0])

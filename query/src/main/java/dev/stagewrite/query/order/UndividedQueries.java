@@ -3,6 +3,7 @@ package dev.stagewrite.query.order;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.FunctionCatalog;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.CteInliningGuard;
 import dev.stagewrite.query.engine.Engine;
@@ -18,11 +19,11 @@ import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SharedQuery;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.SqlPrinter;
-import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.UnsupportedPlanException;
 import dev.stagewrite.query.relation.With;
 import dev.stagewrite.query.syntax.Query;
 import dev.stagewrite.query.syntax.QueryBody;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,14 +107,14 @@ public final class UndividedQueries {
       QueryTranslator translator =
           new QueryTranslator(
               factory,
-              PlanExporter.listAggregateNames(engine),
+              FunctionCatalog.listAggregateNames(engine),
               call -> {
-                if (!SyntaxTrees.getFunctionName(call).equals(STUB_FUNCTION)) {
+                if (!call.hasName(STUB_FUNCTION)) {
                   return Optional.empty();
                 }
-                List<String> literals = call.findValuesAsText("text");
+                List<Literal> literals = call.findNodes(Literal.class);
                 Map.Entry<String, List<Column>> stub =
-                    stubs.get(Integer.parseInt(literals.get(literals.size() - 1)) - 1);
+                    stubs.get(Integer.parseInt(literals.get(literals.size() - 1).text()) - 1);
                 Map<String, String> sourceColumns = new LinkedHashMap<>();
                 stub.getValue()
                     .forEach(column -> sourceColumns.put(factory.createColumn(), column.name()));

@@ -1,6 +1,5 @@
 package dev.stagewrite.query.planner;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.estimate.Estimate;
 import dev.stagewrite.query.exchange.ExchangeWriter;
 import dev.stagewrite.query.input.InputFile;
@@ -22,12 +21,14 @@ import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.SetOperation;
-import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
+import dev.stagewrite.query.relation.WindowCall;
+import dev.stagewrite.query.syntax.OrderKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import dev.stagewrite.query.relation.SortKey;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -90,9 +91,9 @@ final class DeduplicationPlanner {
 
   /** The aggregate's states cannot spill, so its batches must be divisible into passes. */
   private boolean canAggregate(Window window, Subplan grouped) {
-    JsonNode call = window.listExpressions().iterator().next().getTree();
-    return SyntaxTrees.getFunctionName(call).equals("row_number")
-        && !call.path("orders").isEmpty()
+    WindowCall rank = getRankCall(window);
+    return rank.call().hasName("row_number")
+        && !rank.over().orderKeys().isEmpty()
         && !context.statement().hasCollation()
         && !grouped.sources().isEmpty()
         && grouped.sources().stream().allMatch(source -> source.mode() == ReadMode.PARTITIONED);
@@ -102,14 +103,9 @@ final class DeduplicationPlanner {
   private Operator selectByLeastSortKey(Window window, Operator rows) {
     StringJoiner template = new StringJoiner(", ", "create_sort_key(", ")");
     List<Expression> terms = new ArrayList<>();
-    for (JsonNode order : window.listExpressions().iterator().next().getTree().path("orders")) {
-      template.add(
-          "%s, '"
-              + (order.path("type").asText().equals("DESCENDING") ? "DESC" : "ASC")
-              + (order.path("null_order").asText().endsWith("FIRST")
-                  ? " NULLS FIRST'"
-                  : " NULLS LAST'"));
-      terms.add(factory.createExpression(order.path("expression").deepCopy()));
+    for (OrderKey order : getRankCall(window).over().orderKeys()) {
+      template.add("%s, " + SortKey.formatModifiers(order));
+      terms.add(factory.createExpression(order.expression()));
     }
     // The constant keeps DuckDB from returning a short key as a BIGINT, which has another order.
     template.add("'', 'ASC NULLS LAST'");
@@ -372,5 +368,9 @@ final class DeduplicationPlanner {
   /** Returns whether {@code operator} only numbers the rows of its batch, in their order. */
   static boolean isRowNumbering(Operator operator) {
     return operator instanceof Window window && window.calls().containsValue(ROW_NUMBER);
+  }
+
+  private static WindowCall getRankCall(Window window) {
+    return WindowCall.find(window.listExpressions().iterator().next()).orElseThrow();
   }
 }

@@ -1,6 +1,5 @@
 package dev.stagewrite.query.planner;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.Filter;
 import dev.stagewrite.query.relation.Join;
@@ -12,8 +11,10 @@ import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
-import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
 import java.util.Set;
 
 /** Proves that repeated evaluations of an operator agree. */
@@ -130,9 +131,14 @@ final class Determinism {
 
   /** Returns whether {@code opaque} is only VALUES or a table function. */
   private static boolean isConstant(OpaqueQuery opaque) {
-    JsonNode tree = opaque.query().getTree();
     return opaque.tables().isEmpty()
-        && (tree.isMissingNode()
-            || SyntaxTrees.getClassName(tree.path("select_list").path(0)).equals("STAR"));
+        && opaque
+            .query()
+            .findTree(Query.class)
+            .map(
+                query ->
+                    query.body() instanceof Select select
+                        && select.items().get(0).expression() instanceof Star)
+            .orElse(true);
   }
 }

@@ -1,7 +1,5 @@
 package dev.stagewrite.query.planner;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.relation.Expression;
 import dev.stagewrite.query.relation.OpaqueQuery;
@@ -10,7 +8,15 @@ import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.relation.WindowCall;
 import dev.stagewrite.query.relation.With;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.SqlExpression.Between;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SqlNode;
 import dev.stagewrite.query.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +34,12 @@ import java.util.stream.Collectors;
  * may differ.
  */
 final class EnumCandidates {
-  private static final Set<String> NULL_TESTS = Set.of("OPERATOR_IS_NULL", "OPERATOR_IS_NOT_NULL");
+  private static final Set<OperationType> COMPARING_OPERATIONS =
+      Set.of(
+          OperationType.OPERATOR_IS_NULL,
+          OperationType.OPERATOR_IS_NOT_NULL,
+          OperationType.COMPARE_IN,
+          OperationType.COMPARE_NOT_IN);
 
   private EnumCandidates() {}
 
@@ -83,28 +94,33 @@ final class EnumCandidates {
   }
 
   private static void addUnsafeColumns(Expression expression, Set<String> unsafeColumns) {
-    if (expression.getTree().isMissingNode()) {
-      unsafeColumns.addAll(expression.getColumns());
-    }
-    visitNode(expression.getTree(), false, unsafeColumns);
+    expression
+        .findTree(SqlNode.class)
+        .ifPresentOrElse(
+            tree -> visitNode(tree, false, unsafeColumns),
+            () -> unsafeColumns.addAll(expression.getColumns()));
   }
 
   /** {@code isCompared} says whether the enclosing expression only compares the node's value. */
-  private static void visitNode(JsonNode node, boolean isCompared, Set<String> unsafeColumns) {
-    String className = SyntaxTrees.getClassName(node);
-    if (className.equals("COLUMN_REF") && !isCompared) {
+  private static void visitNode(SqlNode node, boolean isCompared, Set<String> unsafeColumns) {
+    if (node instanceof ColumnReference && !isCompared) {
       unsafeColumns.addAll(SyntaxTrees.listColumns(node));
-    } else if (className.isEmpty()) {
-      node.forEach(child -> visitNode(child, isCompared, unsafeColumns));
+    } else if (node instanceof Call call && call.over() != null) {
+      WindowCall window = WindowCall.of(call);
+      window.over().partitionKeys().forEach(key -> visitNode(key, true, unsafeColumns));
+      window.over().orderKeys().forEach(key -> visitNode(key.expression(), true, unsafeColumns));
+      window
+          .withKeys(List.of(), List.of())
+          .call()
+          .listChildren()
+          .forEach(child -> visitNode(child, false, unsafeColumns));
     } else {
-      String type = PlanJson.getType(node);
-      boolean isComparison = type.startsWith("COMPARE_") || NULL_TESTS.contains(type);
-      node.forEachEntry(
-          (property, child) ->
-              visitNode(
-                  child,
-                  isComparison || property.equals("partitions") || property.equals("orders"),
-                  unsafeColumns));
+      boolean isComparison =
+          node instanceof Comparison
+              || node instanceof Between
+              || (node instanceof Operation operation
+                  && COMPARING_OPERATIONS.contains(operation.type()));
+      node.listChildren().forEach(child -> visitNode(child, isComparison, unsafeColumns));
     }
   }
 }

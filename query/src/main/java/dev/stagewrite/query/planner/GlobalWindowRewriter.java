@@ -3,8 +3,6 @@ package dev.stagewrite.query.planner;
 import static dev.stagewrite.query.relation.Expression.ofColumn;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
@@ -22,6 +20,11 @@ import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SortKey;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
+import dev.stagewrite.query.relation.WindowCall;
+import dev.stagewrite.query.syntax.OrderKey;
+import dev.stagewrite.query.syntax.Over;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -42,7 +45,7 @@ final class GlobalWindowRewriter {
   private static final int MAXIMUM_BOUND_COUNT = 100_000;
 
   private final ExpressionFactory factory;
-  private final JsonNode orders;
+  private final List<OrderKey> orders;
   private final double sampleFraction;
   private final String rangeIndex;
 
@@ -53,7 +56,8 @@ final class GlobalWindowRewriter {
   private final Map<String, AggregateCall> totalCalls = new LinkedHashMap<>();
   private final Map<String, Expression> offsetCalls = new LinkedHashMap<>();
 
-  private GlobalWindowRewriter(ExpressionFactory factory, JsonNode orders, double sampleFraction) {
+  private GlobalWindowRewriter(
+      ExpressionFactory factory, List<OrderKey> orders, double sampleFraction) {
     this.factory = factory;
     this.orders = orders;
     this.sampleFraction = sampleFraction;
@@ -64,39 +68,49 @@ final class GlobalWindowRewriter {
    * Returns whether {@code call} is a rank, or an aggregate from the first row to the current one.
    */
   static boolean isDivisible(Expression call) {
-    JsonNode tree = call.getTree();
-    List<JsonNode> arguments = SyntaxTrees.listArguments(tree);
     return !call.isVolatile()
-        && !tree.path("orders").isEmpty()
-        && tree.path("arg_orders").isEmpty()
-        && tree.path("exclude_clause").asText("NO_OTHER").equals("NO_OTHER")
-        && switch (SyntaxTrees.getFunctionName(tree)) {
+        && WindowCall.find(call)
+            .filter(window -> hasDivisibleForm(window.call(), window.over()))
+            .isPresent();
+  }
+
+  private static boolean hasDivisibleForm(Call call, Over over) {
+    return !over.orderKeys().isEmpty()
+        && call.orderKeys().isEmpty()
+        && over.exclusion() == Over.Exclusion.NO_OTHER
+        && switch (call.getName()) {
           case "row_number", "rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist" ->
               true;
-          case "ntile" -> SyntaxTrees.findInteger(arguments.get(0)).orElse(0) > 0;
+          case "ntile" -> SyntaxTrees.findInteger(call.getOperand(0)).orElse(0) > 0;
           case "count", "count_star", "sum", "min", "max" ->
-              arguments.size() <= 1
-                  && !tree.path("distinct").asBoolean()
-                  && tree.path("start").asText().equals("UNBOUNDED_PRECEDING")
-                  && tree.path("end").asText().startsWith("CURRENT_ROW");
+              call.arguments().size() <= 1
+                  && !call.isDistinct()
+                  && over.start().type() == Over.BoundaryType.UNBOUNDED_PRECEDING
+                  && over.end().type().name().startsWith("CURRENT_ROW");
           default -> false;
         };
+  }
+
+  private static WindowCall getWindowCall(Expression call) {
+    return WindowCall.find(call).orElseThrow();
   }
 
   /** Rewrites the divisible calls of one order. The other calls remain in a window above them. */
   static Operator rewriteWindow(
       ExpressionFactory factory, Window window, double rowCount, double batchCount) {
-    JsonNode orders =
+    List<OrderKey> orders =
         window.calls().values().stream()
             .filter(GlobalWindowRewriter::isDivisible)
             .findFirst()
+            .flatMap(WindowCall::find)
             .orElseThrow()
-            .getTree()
-            .path("orders");
+            .over()
+            .orderKeys();
     Map<String, Expression> calls = new LinkedHashMap<>(window.calls());
     calls
         .values()
-        .removeIf(call -> !isDivisible(call) || !call.getTree().path("orders").equals(orders));
+        .removeIf(
+            call -> !isDivisible(call) || !getWindowCall(call).over().orderKeys().equals(orders));
     Map<String, Expression> otherCalls = new LinkedHashMap<>(window.calls());
     otherCalls.keySet().removeAll(calls.keySet());
     double boundCount = Math.min(MAXIMUM_BOUND_COUNT, RANGES_PER_BATCH * batchCount);
@@ -110,7 +124,7 @@ final class GlobalWindowRewriter {
     SharedQuery rows = shareRows(addRangeIndex(input));
     Operator totalsInput = SharedReference.ofNewColumns(rows, factory, totalsNames);
     Map<String, Expression> results = new LinkedHashMap<>();
-    calls.forEach((column, call) -> results.put(column, rewriteCall(call.getTree())));
+    calls.forEach((column, call) -> results.put(column, rewriteCall(getWindowCall(call).call())));
     JoinKey key = new JoinKey(rangeIndex, JoinKey.EQUAL, getTotalsRangeIndex());
     // The limit removes no row; it only bounds the estimate.
     Operator totals =
@@ -172,17 +186,15 @@ final class GlobalWindowRewriter {
   private Expression createSortKey(Map<String, String> names) {
     StringJoiner template = new StringJoiner(", ", "create_sort_key(", ")");
     List<Expression> values = new ArrayList<>();
-    for (JsonNode term : orders) {
-      String direction = term.path("type").asText().equals("DESCENDING") ? "DESC" : "ASC";
-      template.add("%s, '" + direction + " " + term.path("null_order").asText() + "'");
-      values.add(
-          factory.createExpression(SyntaxTrees.renameColumns(term.path("expression"), names)));
+    for (OrderKey term : orders) {
+      template.add("%s, " + SortKey.formatModifiers(term));
+      values.add(factory.createExpression(SyntaxTrees.renameColumns(term.expression(), names)));
     }
     return Expression.of(template.toString(), values.toArray(Expression[]::new));
   }
 
-  private Expression rewriteCall(JsonNode call) {
-    return switch (SyntaxTrees.getFunctionName(call)) {
+  private Expression rewriteCall(Call call) {
+    return switch (call.getName()) {
       case "row_number", "rank" -> addEarlierRowCount(call);
       case "dense_rank", "rank_dense" ->
           addEarlierCount(
@@ -195,9 +207,7 @@ final class GlobalWindowRewriter {
               addEarlierRowCount(parseCall("rank()")), countAllRows());
       case "cume_dist" ->
           Expression.of("%s / %s", addEarlierRowCount(parseCall("count()")), countAllRows());
-      case "ntile" ->
-          rewriteNtile(
-              SyntaxTrees.findInteger(SyntaxTrees.listArguments(call).get(0)).orElseThrow());
+      case "ntile" -> rewriteNtile(SyntaxTrees.findInteger(call.getOperand(0)).orElseThrow());
       case "count", "count_star" -> addEarlierCount(call, toAggregateCall(call));
       case "sum" -> mergeEarlierValue(call, "coalesce(%1$s + %2$s, %1$s, %2$s)");
       // least and greatest order intervals differently from min and max.
@@ -219,17 +229,17 @@ final class GlobalWindowRewriter {
         Expression.of("(%s %% " + tileCount + ")", rowCount));
   }
 
-  private Expression addEarlierRowCount(JsonNode call) {
+  private Expression addEarlierRowCount(Call call) {
     return addEarlierCount(call, AggregateCall.of("count_star"));
   }
 
-  private Expression addEarlierCount(JsonNode call, AggregateCall count) {
+  private Expression addEarlierCount(Call call, AggregateCall count) {
     return Expression.of(
         "(%s + coalesce(%s::BIGINT, 0))",
         addLocalCall(call), addOffsetCall("sum", count, "1 PRECEDING"));
   }
 
-  private Expression mergeEarlierValue(JsonNode call, String template) {
+  private Expression mergeEarlierValue(Call call, String template) {
     AggregateCall total = toAggregateCall(call);
     return Expression.of(
         template, addLocalCall(call), addOffsetCall(total.name(), total, "1 PRECEDING"));
@@ -241,9 +251,9 @@ final class GlobalWindowRewriter {
   }
 
   /** Returns the value of {@code call} within a row's range. */
-  private Expression addLocalCall(JsonNode call) {
-    ObjectNode copy = call.deepCopy();
-    copy.putArray("partitions").add(ofColumn(rangeIndex).getTree());
+  private Expression addLocalCall(Call call) {
+    Call copy =
+        WindowCall.of(call).withKeys(List.of(new ColumnReference(rangeIndex)), orders).call();
     String column = factory.createColumn();
     localCalls.put(column, factory.createExpression(copy));
     return ofColumn(column);
@@ -270,14 +280,13 @@ final class GlobalWindowRewriter {
     return requireNonNull(totalsNames.get(rangeIndex));
   }
 
-  private JsonNode parseCall(String function) {
-    ObjectNode call =
-        (ObjectNode)
-            factory.parseQuery("SELECT " + function + " OVER (ORDER BY x)").at("/select_list/0");
-    return call.set("orders", orders);
+  private Call parseCall(String function) {
+    return WindowCall.of(factory.parseExpression(function + " OVER (ORDER BY x)"))
+        .withKeys(List.of(), orders)
+        .call();
   }
 
-  private AggregateCall toAggregateCall(JsonNode call) {
+  private AggregateCall toAggregateCall(Call call) {
     return WindowPlanner.toAggregateCall(factory, SyntaxTrees.renameColumns(call, totalsNames));
   }
 

@@ -1,5 +1,6 @@
 package dev.stagewrite.query.planner;
 
+import dev.stagewrite.query.syntax.Modifier.OrderBy;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ByteSizes;
@@ -123,9 +124,7 @@ final class GraphPlanner {
     return context
         .factory()
         .parseQuery(sql)
-        .path("modifiers")
-        .valueStream()
-        .anyMatch(modifier -> modifier.has("orders"));
+        .findModifier(OrderBy.class).isPresent();
   }
 
   private Relation normalizeQuery(QueryNormalizer normalizer, String sql) {

@@ -1,7 +1,5 @@
 package dev.stagewrite.query.planner;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.relation.Expression;
 import dev.stagewrite.query.relation.Filter;
 import dev.stagewrite.query.relation.Join;
@@ -10,7 +8,12 @@ import dev.stagewrite.query.relation.JoinType;
 import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Project;
 import dev.stagewrite.query.relation.Scan;
-import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.syntax.ComparisonType;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +39,14 @@ final class JoinRewriter {
       return Optional.empty();
     }
     String marker = join.markerColumn();
+    Operation negation =
+        new Operation(OperationType.OPERATOR_NOT, List.of(new ColumnReference(marker)));
     for (Expression condition : filter.conditions()) {
-      JsonNode tree = condition.getTree();
-      boolean isNegated = PlanJson.getType(tree).equals("OPERATOR_NOT");
+      boolean isNegated = condition.findTree(Operation.class).filter(negation::equals).isPresent();
       // Under "=", a row without a match can have the marker NULL, which NOT rejects.
-      if (isColumn(isNegated ? tree.path("children").path(0) : tree, marker)
-          && (!isNegated || join.keys().stream().allMatch(JoinKey::isNullSafe))) {
+      if (isNegated
+          ? join.keys().stream().allMatch(JoinKey::isNullSafe)
+          : condition.findColumn().equals(Optional.of(marker))) {
         Operator rows =
             Project.addColumns(
                 new Join(
@@ -90,7 +95,7 @@ final class JoinRewriter {
     return operator instanceof Filter filter
         && (rejectsNull(filter.input(), column)
             || filter.conditions().stream()
-                .map(Expression::getTree)
+                .flatMap(condition -> condition.findTree(SqlExpression.class).stream())
                 .anyMatch(tree -> isNotNullTest(tree, filter, column)));
   }
 
@@ -98,22 +103,14 @@ final class JoinRewriter {
    * DuckDB leaves one of these in place of a correlated equality. A UNION whose member is NULL is
    * neither NULL nor equal to itself, but no input has that type.
    */
-  private static boolean isNotNullTest(JsonNode tree, Filter filter, String column) {
-    return switch (PlanJson.getType(tree)) {
-      case "OPERATOR_IS_NOT_NULL" ->
-          isColumn(tree.path("children").path(0), column)
-              && filter
-                  .streamOperators()
-                  .anyMatch(
-                      operator ->
-                          operator instanceof Scan scan && scan.listColumns().contains(column));
-      case "COMPARE_EQUAL" ->
-          isColumn(tree.path("left"), column) && isColumn(tree.path("right"), column);
-      default -> false;
-    };
-  }
-
-  private static boolean isColumn(JsonNode tree, String column) {
-    return SyntaxTrees.findColumn(tree).equals(Optional.of(column));
+  private static boolean isNotNullTest(SqlExpression tree, Filter filter, String column) {
+    SqlExpression reference = new ColumnReference(column);
+    return tree.equals(new Comparison(ComparisonType.COMPARE_EQUAL, reference, reference))
+        || (tree.equals(new Operation(OperationType.OPERATOR_IS_NOT_NULL, List.of(reference)))
+            && filter
+                .streamOperators()
+                .anyMatch(
+                    operator ->
+                        operator instanceof Scan scan && scan.listColumns().contains(column)));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.CteInliningGuard;
+import dev.stagewrite.query.analysis.FunctionCatalog;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;
@@ -17,7 +18,9 @@ import dev.stagewrite.query.relation.PlanExporter;
 import dev.stagewrite.query.relation.QueryTranslator;
 import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.Scan;
-import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -83,32 +86,29 @@ final class QueryNormalizer implements AutoCloseable {
   /** Returns the operators of {@code sql}. */
   Relation normalizeQuery(String sql, ExpressionFactory factory) {
     CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers);
-    JsonNode tree = factory.parseQuery(PlanExporter.exportPlan(engine, sql));
+    Query tree = factory.parseQuery(PlanExporter.exportPlan(engine, sql));
     // DuckDB derives grouping sets from the states of finer groups, which it merges in any order.
-    if (PlanJson.listObjects(tree).stream().anyMatch(QueryNormalizer::exportsOrderedState)) {
+    if (tree.hasNode(Call.class, QueryNormalizer::exportsOrderedState)) {
       CteInliningGuard.enableSafeOptimizers(
           engine, sql, Optimizers.excludeNames(optimizers, Set.of("grouping_sets")));
       tree = factory.parseQuery(PlanExporter.exportPlan(engine, sql));
     }
-    Set<String> aggregateNames = PlanExporter.listAggregateNames(engine);
+    Set<String> aggregateNames = FunctionCatalog.listAggregateNames(engine);
     return ColumnPruner.pruneRelation(
         new QueryTranslator(factory, aggregateNames, call -> findScan(call, factory))
             .translateQuery(tree));
   }
 
-  private static boolean exportsOrderedState(JsonNode call) {
-    String name = SyntaxTrees.getFunctionName(call);
-    return call.path("export_state").asBoolean()
-        && AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(name);
+  private static boolean exportsOrderedState(Call call) {
+    return call.exportsState() && AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(call.getName());
   }
 
-  private Optional<Scan> findScan(JsonNode call, ExpressionFactory factory) {
-    if (!SyntaxTrees.getFunctionName(call).equals("read_parquet")) {
+  private Optional<Scan> findScan(Call call, ExpressionFactory factory) {
+    if (!call.hasName("read_parquet")) {
       return Optional.empty();
     }
     PinnedInput input =
-        requireNonNull(inputsByStub.get(call.path("arguments").findPath("text").asText()))
-            .allFiles();
+        requireNonNull(inputsByStub.get(call.findNodes(Literal.class).get(0).text())).allFiles();
     Map<String, String> sourceColumns = new LinkedHashMap<>();
     input.columns().forEach(column -> sourceColumns.put(factory.createColumn(), column.name()));
     return Optional.of(new Scan(input.name(), sourceColumns));

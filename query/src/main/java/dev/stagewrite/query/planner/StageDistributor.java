@@ -2,7 +2,6 @@ package dev.stagewrite.query.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.analysis.SelectStatement;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.plan.ReadMode;
@@ -26,6 +25,8 @@ import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SortKey;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
+import dev.stagewrite.query.relation.WindowCall;
+import dev.stagewrite.query.syntax.SqlExpression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,7 +86,7 @@ final class StageDistributor {
   }
 
   /** As {@link #planOperator}, but rows that fail one of {@code conditions} may be missing. */
-  private Subplan planFiltered(Operator operator, List<JsonNode> conditions) {
+  private Subplan planFiltered(Operator operator, List<SqlExpression> conditions) {
     if (operator instanceof Scan scan) {
       return planScan(scan, conditions);
     } else if (operator instanceof Filter filter) {
@@ -93,10 +94,11 @@ final class StageDistributor {
       if (rewritten.isPresent()) {
         return planFiltered(rewritten.get(), conditions);
       }
-      List<JsonNode> allConditions = new ArrayList<>(conditions);
+      List<SqlExpression> allConditions = new ArrayList<>(conditions);
       filter.conditions().stream()
           .filter(condition -> !condition.isVolatile())
-          .forEach(condition -> allConditions.add(condition.getTree()));
+          .forEach(
+              condition -> condition.findTree(SqlExpression.class).ifPresent(allConditions::add));
       return planFiltered(filter.input(), allConditions).addOperator(filter);
     } else if (operator instanceof Project project) {
       Map<String, String> oldNames = project.listCopiedColumns();
@@ -127,15 +129,15 @@ final class StageDistributor {
   }
 
   /** Returns the conditions that read only keys of {@code oldNames}, in terms of its values. */
-  private static List<JsonNode> renameConditions(
-      List<JsonNode> conditions, Map<String, String> oldNames) {
+  private static List<SqlExpression> renameConditions(
+      List<SqlExpression> conditions, Map<String, String> oldNames) {
     return conditions.stream()
         .filter(condition -> oldNames.keySet().containsAll(SyntaxTrees.listColumns(condition)))
         .map(condition -> SyntaxTrees.renameColumns(condition, oldNames))
         .toList();
   }
 
-  private Subplan planScan(Scan scan, List<JsonNode> conditions) {
+  private Subplan planScan(Scan scan, List<SqlExpression> conditions) {
     PlanningInput input = requireNonNull(inputs.get(scan.sourceName()));
     List<InputFilter> filters =
         PredicateExtractor.extractFilters(
@@ -252,7 +254,7 @@ final class StageDistributor {
   /**
    * A plain scan costs less to repeat than to store. Any other CTE is computed once, by a stage.
    */
-  private Subplan planReference(SharedReference reference, List<JsonNode> conditions) {
+  private Subplan planReference(SharedReference reference, List<SqlExpression> conditions) {
     Operator definition = reference.query().definition();
     if (settings.splitKey() == null
         ? Determinism.repeatsOrder(definition)
@@ -301,8 +303,8 @@ final class StageDistributor {
     return !statement.hasFramedRowNumber()
         && window.keys().isEmpty()
         && window.calls().values().stream()
-            .map(Expression::getTree)
+            .map(WindowCall::find)
             .allMatch(
-                call -> SelectStatement.isFramedRowNumber(call) && call.path("orders").isEmpty());
+                found -> found.filter(rank -> SelectStatement.isFramedRowNumber(rank.call()) && rank.over().orderKeys().isEmpty()).isPresent());
   }
 }

@@ -2,8 +2,6 @@ package dev.stagewrite.query.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.guard.UtcRewriter;
@@ -30,6 +28,10 @@ import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.SqlPrinter;
 import dev.stagewrite.query.relation.UnsupportedPlanException;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SqlNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -201,13 +203,9 @@ final class StageGraphBuilder {
       return columns.stream().map(ExchangeColumn::of).toList();
     }
     // DESCRIBE omits collations and the functions of aggregate states. An empty result has them.
-    JsonNode items =
-        context
-            .factory()
-            .parseQuery(PlanExporter.exportPlan(context.engine(), sql + " LIMIT 0"))
-            .path("select_list");
-    List<Expression> typedNulls =
-        items.valueStream().map(context.factory()::createExpression).toList();
+    List<SqlExpression> items =
+        context.factory().parseItems(PlanExporter.exportPlan(context.engine(), sql + " LIMIT 0"));
+    List<Expression> typedNulls = items.stream().map(context.factory()::createExpression).toList();
     return IntStream.range(0, columns.size())
         .mapToObj(
             index -> new ExchangeColumn(columns.get(index).name(), typedNulls.get(index).getSql()))
@@ -381,11 +379,13 @@ final class StageGraphBuilder {
     boolean hasLongList =
         operators.stream()
             .flatMap(operator -> operator.listExpressions().stream())
-            .flatMap(expression -> PlanJson.listObjects(expression.getTree()).stream())
+            .flatMap(expression -> expression.findTree(SqlNode.class).stream())
+            .flatMap(tree -> tree.findNodes(Operation.class).stream())
             .anyMatch(
                 node ->
-                    PlanJson.getType(node).endsWith("_IN")
-                        && node.path("children").size() > LONG_IN_LIST_LENGTH);
+                    (node.isOperation(OperationType.COMPARE_IN)
+                            || node.isOperation(OperationType.COMPARE_NOT_IN))
+                        && node.operands().size() > LONG_IN_LIST_LENGTH);
     // A common subplan would be held in memory.
     // The rewriter turns avg() into a division, whose last digit can differ from that of two
     // phases.

@@ -1,7 +1,5 @@
 package dev.stagewrite.query.planner;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.query.order.OrderSources;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.AggregateCall;
@@ -18,9 +16,10 @@ import dev.stagewrite.query.relation.SharedQuery;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SortKey;
-import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
+import dev.stagewrite.query.relation.WindowCall;
 import dev.stagewrite.query.relation.With;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -182,12 +181,12 @@ final class SubqueryLocalizer {
     Operator input = aggregate.input();
     List<SortKey> order = new ArrayList<>(aggregate.inputOrder());
     if (exposingCalls.size() > 1) {
-      JsonNode tree = factory.parseQuery("SELECT rank() OVER ()").at("/select_list/0");
-      input.listColumns().stream()
-          .filter(Expression.listColumns(exposingCalls)::contains)
-          .forEach(
-              column ->
-                  tree.withArrayProperty("orders").add(new SortKey(column, false, false).toTree()));
+      List<SortKey> keys =
+          input.listColumns().stream()
+              .filter(Expression.listColumns(exposingCalls)::contains)
+              .map(column -> new SortKey(column, false, false))
+              .toList();
+      Call tree = WindowCall.of(factory.parseExpression("rank() OVER ()")).appendOrder(keys).call();
       String rank = factory.createColumn();
       input = new Window(input, List.of(), Map.of(rank, factory.createExpression(tree)), List.of());
       order.add(new SortKey(rank, false, false));
@@ -214,17 +213,21 @@ final class SubqueryLocalizer {
   }
 
   private Expression orderWindowCall(Expression call, Window window) {
-    ObjectNode tree = call.getTree().deepCopy();
-    String name = SyntaxTrees.getFunctionName(tree);
-    isLocal &= tree.path("arg_orders").isEmpty();
+    WindowCall tree = WindowCall.find(call).orElse(null);
+    if (tree == null) {
+      isLocal = false;
+      return call;
+    }
+    String name = tree.call().getName();
+    isLocal &= tree.call().orderKeys().isEmpty();
     if (!name.equals("row_number")) {
       isLocal &=
           WindowPlanner.RANK_FUNCTIONS.contains(name)
-              || (Window.isPartitionAggregate(tree) && Determinism.EXACT_AGGREGATES.contains(name));
+              || (Window.isPartitionAggregate(call) && Determinism.EXACT_AGGREGATES.contains(name));
       return call;
     }
-    SortKey.appendColumns(window.inputOrder(), window.input().listColumns())
-        .forEach(key -> tree.withArrayProperty("orders").add(key.toTree()));
-    return factory.createExpression(tree);
+    return factory.createExpression(
+        tree.appendOrder(SortKey.appendColumns(window.inputOrder(), window.input().listColumns()))
+            .call());
   }
 }

@@ -183,9 +183,7 @@ final class SurrogateKeyPlanner {
 
   private Expression createCall(String function, List<String> keys) {
     return factory.createExpression(
-        factory
-            .parseQuery("SELECT " + function + "() OVER (ORDER BY " + String.join(", ", keys) + ")")
-            .at("/select_list/0"));
+        factory.parseExpression(function + "() OVER (ORDER BY " + String.join(", ", keys) + ")"));
   }
 
   private Subplan readColumns(PendingStage stage, List<String> columns) {

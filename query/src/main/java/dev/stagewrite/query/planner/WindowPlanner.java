@@ -2,8 +2,6 @@ package dev.stagewrite.query.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.AggregateCall;
 import dev.stagewrite.query.relation.ColumnPruner;
@@ -19,6 +17,11 @@ import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SyntaxTrees;
 import dev.stagewrite.query.relation.Window;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Between;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** Distributes window functions and top-N. */
 final class WindowPlanner {
@@ -58,7 +62,7 @@ final class WindowPlanner {
   /**
    * Returns {@code window} over {@code input}; rows that fail {@code conditions} may be missing.
    */
-  Subplan planWindow(Window window, Subplan input, List<JsonNode> conditions) {
+  Subplan planWindow(Window window, Subplan input, List<SqlExpression> conditions) {
     List<String> keys = window.keys();
     OptionalLong rankLimit = findRankLimit(window, conditions);
     boolean isDeduplication = rankLimit.equals(OptionalLong.of(1)) && window.inputOrder().isEmpty();
@@ -94,8 +98,7 @@ final class WindowPlanner {
             || input.estimate().rowCount()
                 > LARGE_PARTITION_ROW_COUNT * input.estimate().countGroups(keys);
     if (hasLargePartitions
-        && window.calls().values().stream()
-            .allMatch(call -> Window.isPartitionAggregate(call.getTree()))) {
+        && window.calls().values().stream().allMatch(Window::isPartitionAggregate)) {
       return distributor.apply(rewriteAsJoin(window));
     }
     if (keys.isEmpty() && needsRanges(window, input)) {
@@ -113,8 +116,7 @@ final class WindowPlanner {
         && window.calls().values().stream()
             .allMatch(
                 call ->
-                    GlobalWindowRewriter.isDivisible(call)
-                        || Window.isPartitionAggregate(call.getTree()));
+                    GlobalWindowRewriter.isDivisible(call) || Window.isPartitionAggregate(call));
   }
 
   private Subplan addWindow(Window window, Subplan grouped, boolean isDeduplication) {
@@ -127,39 +129,36 @@ final class WindowPlanner {
   /**
    * Returns the highest rank that {@code conditions} accept, if the window computes only a rank.
    */
-  private static OptionalLong findRankLimit(Window window, List<JsonNode> conditions) {
-    Map.Entry<String, Expression> call = window.calls().entrySet().iterator().next();
-    JsonNode tree = call.getValue().getTree();
+  private static OptionalLong findRankLimit(Window window, List<SqlExpression> conditions) {
+    Map.Entry<String, Expression> rank = window.calls().entrySet().iterator().next();
     if (window.calls().size() > 1
         || window.isVolatile()
-        || !RANK_FUNCTIONS.contains(SyntaxTrees.getFunctionName(tree))
-        || !tree.path("arg_orders").isEmpty()) {
+        || rank.getValue()
+            .findTree(Call.class)
+            .filter(call -> RANK_FUNCTIONS.contains(call.getName()) && call.orderKeys().isEmpty())
+            .isEmpty()) {
       return OptionalLong.empty();
     }
     return conditions.stream()
-        .filter(
-            condition ->
-                Set.of(
-                        "COMPARE_EQUAL",
-                        "COMPARE_LESSTHAN",
-                        "COMPARE_LESSTHANOREQUALTO",
-                        "COMPARE_BETWEEN")
-                    .contains(PlanJson.getType(condition)))
-        .filter(
-            condition ->
-                SyntaxTrees.findColumn(condition.path(condition.has("input") ? "input" : "left"))
-                    .equals(Optional.of(call.getKey())))
-        .flatMapToLong(
-            condition ->
-                SyntaxTrees.findInteger(condition.path(condition.has("upper") ? "upper" : "right"))
-                    .stream()
-                    .map(
-                        bound ->
-                            PlanJson.getType(condition).equals("COMPARE_LESSTHAN")
-                                ? bound - 1
-                                : bound))
+        .flatMapToLong(condition -> listUpperBounds(condition, new ColumnReference(rank.getKey())))
         .map(limit -> Math.max(0, limit))
         .min();
+  }
+
+  /** Returns the inclusive upper bound, if any, that {@code condition} sets on {@code column}. */
+  private static LongStream listUpperBounds(SqlExpression condition, SqlExpression column) {
+    if (condition instanceof Between between && between.operand().equals(column)) {
+      return SyntaxTrees.findInteger(between.upper()).stream();
+    }
+    if (!(condition instanceof Comparison comparison && comparison.left().equals(column))) {
+      return LongStream.empty();
+    }
+    LongStream bounds = SyntaxTrees.findInteger(comparison.right()).stream();
+    return switch (comparison.type()) {
+      case COMPARE_EQUAL, COMPARE_LESSTHANOREQUALTO -> bounds;
+      case COMPARE_LESSTHAN -> bounds.map(bound -> bound - 1);
+      default -> LongStream.empty();
+    };
   }
 
   /** Joins each row to the aggregates of its partition. */
@@ -174,7 +173,10 @@ final class WindowPlanner {
             (column, call) ->
                 calls.put(
                     column,
-                    toAggregateCall(factory, SyntaxTrees.renameColumns(call.getTree(), newNames))));
+                    toAggregateCall(
+                        factory,
+                        SyntaxTrees.renameColumns(
+                            call.findTree(Call.class).orElseThrow(), newNames))));
     List<JoinKey> keys =
         window.keys().stream()
             .map(key -> new JoinKey(key, JoinKey.NOT_DISTINCT, requireNonNull(newNames.get(key))))
@@ -187,13 +189,13 @@ final class WindowPlanner {
   }
 
   /** Returns the aggregate of a window call, without its frame. */
-  static AggregateCall toAggregateCall(ExpressionFactory factory, JsonNode tree) {
+  static AggregateCall toAggregateCall(ExpressionFactory factory, Call call) {
     return new AggregateCall(
-        SyntaxTrees.getFunctionName(tree),
-        SyntaxTrees.listArguments(tree).stream().map(factory::createExpression).toList(),
-        tree.path("distinct").asBoolean(),
+        call.getName(),
+        call.listOperands().stream().map(factory::createExpression).toList(),
+        call.isDistinct(),
         List.of(),
-        tree.hasNonNull("filter_expr") ? factory.createExpression(tree.path("filter_expr")) : null,
+        call.filter() == null ? null : factory.createExpression(call.filter()),
         false);
   }
 

@@ -1,24 +1,30 @@
 package dev.stagewrite.query.relation;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Lambda;
+import dev.stagewrite.query.syntax.SqlExpression.PositionalReference;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.SqlExpression.Subquery;
+import dev.stagewrite.query.syntax.SqlNode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The columns that the FROM clause of one SELECT makes visible, by alias and name. */
 final class ColumnScope {
   private final Map<List<String>, String> columns = new HashMap<>();
 
   /** Adds the columns of a FROM item. */
-  void addTable(JsonNode table, List<String> tableColumns) {
-    JsonNode names = table.path("column_name_alias");
+  void addTable(FromItem table, List<String> tableColumns) {
+    List<String> names = table.columnAliases();
     for (int index = 0; index < Math.min(names.size(), tableColumns.size()); index++) {
-      columns.put(
-          List.of(table.path("alias").asText(), names.get(index).asText()),
-          tableColumns.get(index));
+      columns.put(List.of(table.alias(), names.get(index)), tableColumns.get(index));
     }
   }
 
@@ -28,43 +34,53 @@ final class ColumnScope {
     }
   }
 
-  /** Returns a copy of {@code tree} that refers to the operators' columns. */
-  JsonNode resolveColumns(JsonNode tree) {
-    JsonNode copy = tree.deepCopy();
-    resolveNode(copy, Set.of());
-    return copy;
+  /** Returns {@code tree} with references to the operators' columns. */
+  <T extends SqlNode> T resolveColumns(T tree) {
+    return createResolver(Set.of()).mapChild(tree);
   }
 
-  private void resolveNode(JsonNode node, Set<String> parameters) {
-    switch (SyntaxTrees.getClassName(node)) {
-      case "COLUMN_REF" -> resolveReference((ArrayNode) node.path("column_names"), parameters);
-      case "SUBQUERY", "STAR", "POSITIONAL_REFERENCE" ->
-          throw new UnsupportedPlanException(
-              "an expression of class " + SyntaxTrees.getClassName(node));
-      case "LAMBDA" -> {
-        Set<String> visibleParameters = new HashSet<>(parameters);
-        node.path("lhs")
-            .findValues("column_names")
-            .forEach(names -> visibleParameters.add(names.path(0).asText()));
-        if (visibleParameters.stream().anyMatch(ExpressionFactory::isColumnName)) {
-          throw new UnsupportedPlanException(
-              "a reserved name among the lambda parameters " + visibleParameters);
-        }
-        resolveNode(node.path("expr"), visibleParameters);
-      }
-      default -> node.forEach(child -> resolveNode(child, parameters));
+  /** Returns the resolved operands of the outermost ANDs of {@code condition}. */
+  List<SqlExpression> resolveConjuncts(@Nullable SqlExpression condition) {
+    return condition == null ? List.of() : resolveColumns(condition).listConjuncts();
+  }
+
+  private NodeMapper createResolver(Set<String> parameters) {
+    return node -> resolveNode(node, parameters);
+  }
+
+  private SqlNode resolveNode(SqlNode node, Set<String> parameters) {
+    if (node instanceof ColumnReference reference) {
+      return resolveReference(reference, parameters);
     }
+    if (node instanceof Subquery || node instanceof Star || node instanceof PositionalReference) {
+      throw new UnsupportedPlanException(
+          "an expression of class " + node.getClass().getSimpleName());
+    }
+    if (!(node instanceof Lambda lambda)) {
+      return createResolver(parameters).replaceChildren(node);
+    }
+    Set<String> visibleParameters = new HashSet<>(parameters);
+    lambda
+        .parameters()
+        .findNodes(ColumnReference.class)
+        .forEach(name -> visibleParameters.add(name.path().get(0)));
+    if (visibleParameters.stream().anyMatch(ExpressionFactory::isColumnName)) {
+      throw new UnsupportedPlanException(
+          "a reserved name among the lambda parameters " + visibleParameters);
+    }
+    return new Lambda(
+        lambda.parameters(),
+        createResolver(visibleParameters).mapChild(lambda.body()),
+        lambda.hasKeyword());
   }
 
   /** Names after the first two select the fields of a struct. */
-  private void resolveReference(ArrayNode names, Set<String> parameters) {
-    List<String> key = names.valueStream().limit(2).map(JsonNode::asText).toList();
+  private ColumnReference resolveReference(ColumnReference reference, Set<String> parameters) {
+    List<String> key = reference.path().stream().limit(2).toList();
     String column = columns.get(key);
-    if (column != null) {
-      key.forEach(name -> names.remove(0));
-      names.insert(0, column);
-    } else if (!parameters.contains(key.get(0))) {
-      throw new UnsupportedPlanException("the outer reference " + names);
+    if (column == null && !parameters.contains(key.get(0))) {
+      throw new UnsupportedPlanException("the outer reference " + reference.path());
     }
+    return column == null ? reference : SyntaxTrees.replacePrefix(reference, key.size(), column);
   }
 }

@@ -1,8 +1,8 @@
 package dev.stagewrite.query.relation;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.stagewrite.query.analysis.FunctionRules;
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlNode;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,23 +10,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A SQL expression, of which the planner knows little more than the columns that it reads. */
 public final class Expression {
   private final Supplier<String> sql;
   private final Set<String> columns;
-  private final JsonNode tree;
+  private final @Nullable SqlNode tree;
   private final boolean isVolatile;
 
-  Expression(Supplier<String> sql, JsonNode tree) {
-    this(
-        sql,
-        SyntaxTrees.listColumns(tree),
-        tree,
-        SyntaxTrees.callsAny(tree, FunctionRules.VOLATILE_FUNCTIONS));
+  Expression(Supplier<String> sql, SqlNode tree) {
+    this(sql, SyntaxTrees.listColumns(tree), tree, Expressions.isVolatile(tree));
   }
 
-  private Expression(Supplier<String> sql, Set<String> columns, JsonNode tree, boolean isVolatile) {
+  private Expression(
+      Supplier<String> sql, Set<String> columns, @Nullable SqlNode tree, boolean isVolatile) {
     this.sql = sql;
     this.columns = columns;
     this.tree = tree;
@@ -35,7 +33,7 @@ public final class Expression {
 
   /** Returns a reference to a column. */
   public static Expression ofColumn(String column) {
-    return new Expression(() -> column, SyntaxTrees.createReference(column));
+    return new Expression(() -> column, new ColumnReference(column));
   }
 
   /** Returns {@code template} with {@code operands} in place of its format specifiers. */
@@ -49,7 +47,7 @@ public final class Expression {
     return new Expression(
         () -> formatter.apply(operands.stream().map(Expression::getSql).toList()),
         listColumns(operands),
-        MissingNode.getInstance(),
+        null,
         operands.stream().anyMatch(Expression::isVolatile));
   }
 
@@ -73,9 +71,9 @@ public final class Expression {
     return columns;
   }
 
-  /** Returns the syntax tree; a missing node if the planner generated the expression. */
-  public JsonNode getTree() {
-    return tree;
+  /** Returns the syntax tree if its root is a {@code type}. A template's result has no tree. */
+  public <T extends SqlNode> Optional<T> findTree(Class<T> type) {
+    return type.isInstance(tree) ? Optional.of(type.cast(tree)) : Optional.empty();
   }
 
   public boolean isVolatile() {
@@ -84,11 +82,11 @@ public final class Expression {
 
   /** Returns the column that this expression copies. */
   public Optional<String> findColumn() {
-    return SyntaxTrees.findColumn(tree);
+    return findTree(SqlNode.class).flatMap(SyntaxTrees::findColumn);
   }
 
   /** Returns whether the expression changes the number of rows. */
   public boolean hasUnnest() {
-    return SyntaxTrees.callsAny(tree, Set.of("unnest"));
+    return tree != null && SyntaxTrees.hasCall(tree, "unnest");
   }
 }

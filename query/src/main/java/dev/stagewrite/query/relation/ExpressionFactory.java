@@ -1,10 +1,15 @@
 package dev.stagewrite.query.relation;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.SqlParser;
+import dev.stagewrite.query.syntax.SyntaxPrinter;
+import dev.stagewrite.query.syntax.TableSource.NoTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +24,7 @@ public final class ExpressionFactory {
   private static final Pattern COLUMN_PATTERN = Pattern.compile("_c[0-9]+");
 
   private final Engine engine;
-  private final List<JsonNode> queries = new ArrayList<>();
+  private final List<Query> queries = new ArrayList<>();
   private final List<String> texts = new ArrayList<>();
   private int nameCount;
 
@@ -42,49 +47,49 @@ public final class ExpressionFactory {
     return "_" + stem + nameCount++;
   }
 
-  /** Returns the syntax tree of a query, in which equal expressions are equal nodes. */
-  public JsonNode parseQuery(String sql) {
-    JsonNode query =
-        PlanJson.requireSuccess(PlanJson.parseSql(engine, sql))
-            .path("statements")
-            .path(0)
-            .path("node");
-    PlanJson.listObjects(query)
-        .forEach(
-            node -> ((ObjectNode) node).remove(List.of("query_location", "query_location_length")));
-    return query;
+  /** Returns the syntax tree of a query. */
+  public Query parseQuery(String sql) {
+    return SqlParser.parseQuery(engine, sql);
   }
 
-  /** Returns the expression of {@code tree}, which must not change afterwards. */
-  public Expression createExpression(JsonNode tree) {
-    ((ObjectNode) tree).remove("alias");
+  /** Returns the items of {@code sql}, which must be a plain SELECT. */
+  public List<SqlExpression> parseItems(String sql) {
+    return Item.listExpressions(((Select) parseQuery(sql).body()).items());
+  }
+
+  /** Returns the syntax tree of one expression. */
+  public SqlExpression parseExpression(String sql) {
+    return parseItems("SELECT " + sql).get(0);
+  }
+
+  /** Returns the expression of {@code tree}. */
+  public Expression createExpression(SqlExpression tree) {
     Optional<String> column = SyntaxTrees.findColumn(tree).filter(ExpressionFactory::isColumnName);
     if (column.isPresent()) {
       return Expression.ofColumn(column.get());
     }
-    Supplier<String> text = addQuery(SyntaxTrees.createSelect(tree));
-    return new Expression(() -> text.get().substring(TreePrinter.SELECT_PREFIX.length()), tree);
+    Supplier<String> text =
+        addQuery(new Query(new Select(List.of(new Item(tree)), new FromItem(new NoTable()))));
+    return new Expression(() -> text.get().substring("SELECT ".length()), tree);
   }
 
   /** Returns an expression whose SQL is a whole query. */
-  Expression createQuery(JsonNode query) {
+  Expression createQuery(Query query) {
     return new Expression(addQuery(query), query);
   }
 
   /** Returns a query of all columns of a FROM item. */
-  Expression createTableQuery(JsonNode table) {
-    ObjectNode star =
-        JsonNodeFactory.instance.objectNode().put("class", "STAR").put("type", "STAR");
-    return createQuery(SyntaxTrees.createSelect(List.of(star), table));
+  Expression createTableQuery(FromItem table) {
+    return createQuery(new Query(new Select(List.of(new Item(new Star())), table)));
   }
 
-  private Supplier<String> addQuery(JsonNode query) {
+  private Supplier<String> addQuery(Query query) {
     int index = queries.size();
     queries.add(query);
     return () -> {
       if (index >= texts.size()) {
         texts.addAll(
-            TreePrinter.formatQueries(engine, queries.subList(texts.size(), queries.size())));
+            SyntaxPrinter.formatQueries(engine, queries.subList(texts.size(), queries.size())));
       }
       return texts.get(index);
     };

@@ -1,6 +1,6 @@
 package dev.stagewrite.query.relation;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.query.syntax.SqlExpression;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -8,7 +8,7 @@ import java.util.Map;
 /** Gives expressions columns of their own, so that an operator's keys are columns. */
 final class ProjectionBuilder {
   private final ExpressionFactory factory;
-  private final Map<JsonNode, String> columnsByTree = new HashMap<>();
+  private final Map<SqlExpression, String> columnsByTree = new HashMap<>();
   private final Map<String, Expression> items = new LinkedHashMap<>();
 
   ProjectionBuilder(ExpressionFactory factory) {
@@ -16,22 +16,22 @@ final class ProjectionBuilder {
   }
 
   /** Returns the column of a select item. Two calls of a volatile function are two columns. */
-  String addItem(JsonNode tree) {
+  String addItem(SqlExpression tree) {
     return addExpression(tree, true);
   }
 
   /** Returns the column of a key, which is that of an equal item or key if there is one. */
-  String addKey(JsonNode tree) {
+  String addKey(SqlExpression tree) {
     return addExpression(tree, false);
   }
 
-  private String addExpression(JsonNode tree, boolean isItem) {
-    Expression expression = factory.createExpression(tree.deepCopy());
-    String column = expression.findColumn().orElse(columnsByTree.get(expression.getTree()));
+  private String addExpression(SqlExpression tree, boolean isItem) {
+    Expression expression = factory.createExpression(tree);
+    String column = expression.findColumn().orElse(columnsByTree.get(tree));
     if (column == null || (isItem && expression.isVolatile())) {
       column = factory.createColumn();
       items.put(column, expression);
-      columnsByTree.putIfAbsent(expression.getTree(), column);
+      columnsByTree.putIfAbsent(tree, column);
     }
     return column;
   }

@@ -1,10 +1,30 @@
 package dev.stagewrite.query.relation;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.query.analysis.PlanJson;
-import java.math.BigDecimal;
+import dev.stagewrite.query.syntax.ComparisonType;
+import dev.stagewrite.query.syntax.Cte;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Item;
+import dev.stagewrite.query.syntax.Modifier;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Compound;
+import dev.stagewrite.query.syntax.QueryBody.RecursiveUnion;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.Sample;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.TableSource;
+import dev.stagewrite.query.syntax.TableSource.DerivedTable;
+import dev.stagewrite.query.syntax.TableSource.JoinedTables;
+import dev.stagewrite.query.syntax.TableSource.JoinedTables.Matching;
+import dev.stagewrite.query.syntax.TableSource.NamedTable;
+import dev.stagewrite.query.syntax.TableSource.NoTable;
+import dev.stagewrite.query.syntax.TableSource.TableFunction;
+import dev.stagewrite.query.syntax.TableSource.ValueRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,22 +43,26 @@ import java.util.stream.Stream;
  * becomes an {@link OpaqueQuery} over the queries inside it.
  */
 public final class QueryTranslator {
-  private static final Map<String, String> EQUALITIES =
-      Map.of("COMPARE_EQUAL", JoinKey.EQUAL, "COMPARE_NOT_DISTINCT_FROM", JoinKey.NOT_DISTINCT);
-  private static final Map<String, String> INEQUALITIES =
+  private static final Map<ComparisonType, String> EQUALITIES =
       Map.of(
-          "COMPARE_LESSTHAN",
+          ComparisonType.COMPARE_EQUAL,
+          JoinKey.EQUAL,
+          ComparisonType.COMPARE_NOT_DISTINCT_FROM,
+          JoinKey.NOT_DISTINCT);
+  static final Map<ComparisonType, String> INEQUALITIES =
+      Map.of(
+          ComparisonType.COMPARE_LESSTHAN,
           "<",
-          "COMPARE_LESSTHANOREQUALTO",
+          ComparisonType.COMPARE_LESSTHANOREQUALTO,
           "<=",
-          "COMPARE_GREATERTHAN",
+          ComparisonType.COMPARE_GREATERTHAN,
           ">",
-          "COMPARE_GREATERTHANOREQUALTO",
+          ComparisonType.COMPARE_GREATERTHANOREQUALTO,
           ">=");
 
   private final ExpressionFactory factory;
   private final Set<String> aggregateNames;
-  private final Function<JsonNode, Optional<Scan>> inputResolver;
+  private final Function<Call, Optional<Scan>> inputResolver;
   private Map<String, CommonTable> commonTables = Map.of();
 
   private record CommonTable(SharedQuery query, Relation relation) {}
@@ -51,42 +75,42 @@ public final class QueryTranslator {
   public QueryTranslator(
       ExpressionFactory factory,
       Set<String> aggregateNames,
-      Function<JsonNode, Optional<Scan>> inputResolver) {
+      Function<Call, Optional<Scan>> inputResolver) {
     this.factory = factory;
     this.aggregateNames = aggregateNames;
     this.inputResolver = inputResolver;
   }
 
   /** Returns the relation of a query node. */
-  public Relation translateQuery(JsonNode query) {
+  public Relation translateQuery(Query query) {
     Map<String, CommonTable> outerTables = commonTables;
     try {
-      query.path("cte_map").path("map").forEach(this::addCommonTable);
-      return switch (PlanJson.getType(query)) {
-        case "SELECT_NODE" -> translateSelect(query);
-        case "SET_OPERATION_NODE" -> translateSetOperation(query);
-        default -> throw new UnsupportedPlanException("a " + PlanJson.getType(query));
-      };
+      query.ctes().forEach(this::addCommonTable);
+      if (query.body() instanceof Select select) {
+        return translateSelect(select, query.modifiers());
+      }
+      if (query.body() instanceof Compound compound) {
+        return translateSetOperation(compound, query.modifiers());
+      }
+      throw new UnsupportedPlanException("a recursive CTE");
     } catch (UnsupportedPlanException e) {
       commonTables = outerTables;
       if (!isSelfContained(query)) {
         throw e;
       }
-      JsonNode copy = query.deepCopy();
       Map<String, Relation> tables = new LinkedHashMap<>();
-      copy.forEach(child -> extractTables(child, copy, tables));
+      Query remainder = extractSources(extractQueries(query, tables), tables);
       return createRelation(
           new OpaqueQuery(
-              factory.createQuery(copy), tables, createColumns(countColumns(query)), false));
+              factory.createQuery(remainder), tables, createColumns(countColumns(query)), false));
     } finally {
       commonTables = outerTables;
     }
   }
 
-  private void addCommonTable(JsonNode entry) {
-    String name = entry.path("key").asText();
-    Relation relation =
-        ColumnPruner.pruneRelation(translateQuery(entry.path("value").path("query_node")));
+  private void addCommonTable(Cte cte) {
+    String name = cte.name();
+    Relation relation = ColumnPruner.pruneRelation(translateQuery(cte.query()));
     boolean isCorrelation = name.startsWith("__duckdb_delim_");
     if (!relation.order().isEmpty() && !isCorrelation) {
       relation = breakTies(relation);
@@ -106,9 +130,9 @@ public final class QueryTranslator {
     String sql =
         columns.stream()
             .map(column -> "encode(TRY_CAST(" + column + " AS VARCHAR))")
-            .collect(Collectors.joining(", ", "SELECT hash(", ")"));
+            .collect(Collectors.joining(", ", "hash(", ")"));
     String hashColumn = factory.createColumn();
-    Expression hash = factory.createExpression(factory.parseQuery(sql).at("/select_list/0"));
+    Expression hash = factory.createExpression(factory.parseExpression(sql));
     return new Relation(
         Project.addColumns(relation.operator(), Map.of(hashColumn, hash)),
         relation.columns(),
@@ -117,107 +141,125 @@ public final class QueryTranslator {
   }
 
   /** Returns whether {@code query} reads no recursive CTE or column of an enclosing query. */
-  private boolean isSelfContained(JsonNode query) {
+  private boolean isSelfContained(Query query) {
     Set<String> tableNames = new HashSet<>(commonTables.keySet());
-    Set<String> aliases = new HashSet<>();
-    for (JsonNode node : PlanJson.listObjects(query)) {
-      tableNames.add(node.path("key").asText());
-      aliases.add(node.path("alias").asText());
-    }
-    return Set.of("SELECT_NODE", "SET_OPERATION_NODE").contains(PlanJson.getType(query))
-        && tableNames.containsAll(query.findValuesAsText("table_name"))
-        && query.findValues("column_names").stream()
-            .allMatch(names -> names.size() == 1 || aliases.contains(names.get(0).asText()));
+    query.findNodes(Cte.class).forEach(cte -> tableNames.add(cte.name()));
+    Set<String> aliases =
+        query.findNodes(FromItem.class).stream().map(FromItem::alias).collect(Collectors.toSet());
+    return !(query.body() instanceof RecursiveUnion)
+        && !query.hasNode(NamedTable.class, table -> !tableNames.contains(table.getName()))
+        && !query.hasNode(
+            ColumnReference.class,
+            column -> column.path().size() > 1 && !aliases.contains(column.path().get(0)));
   }
 
-  /** Moves the outermost self-contained queries and tables below {@code node} to {@code tables}. */
-  private void extractTables(JsonNode node, JsonNode root, Map<String, Relation> tables) {
-    boolean isQuery = PlanJson.getType(node).endsWith("_NODE");
-    Optional<Relation> found =
-        isQuery && isSelfContained(node) ? Optional.of(translateQuery(node)) : findSource(node);
-    if (found.isEmpty()) {
-      node.forEach(child -> extractTables(child, root, tables));
-      return;
-    }
-    String name = factory.createName("table");
-    Relation relation = found.get();
-    ObjectNode table = SyntaxTrees.createTable(name);
-    if (isQuery) {
-      tables.put(name, relation);
-      SyntaxTrees.replaceNode(
-          node,
-          SyntaxTrees.createSelect(
+  /** Moves the outermost self-contained queries below {@code node} to {@code tables}. */
+  private <T extends SqlNode> T extractQueries(T node, Map<String, Relation> tables) {
+    NodeMapper mapper =
+        child -> {
+          if (!(child instanceof Query query && isSelfContained(query))) {
+            return extractQueries(child, tables);
+          }
+          Relation relation = translateQuery(query);
+          List<Item> items =
               OpaqueQuery.listTableColumns(relation.columns().size()).stream()
-                  .map(SyntaxTrees::createReference)
-                  .toList(),
-              table));
-      return;
-    }
-    Set<JsonNode> usedNames =
-        root.findValues("column_names").stream()
-            .flatMap(JsonNode::valueStream)
+                  .map(column -> new Item(new ColumnReference(column)))
+                  .toList();
+          return new Query(new Select(items, new FromItem(addTable(relation, tables))));
+        };
+    return mapper.replaceChildren(node);
+  }
+
+  /** Moves the used columns of the inputs and CTEs that {@code root} reads to {@code tables}. */
+  private Query extractSources(Query root, Map<String, Relation> tables) {
+    Set<String> usedNames =
+        root.findNodes(ColumnReference.class).stream()
+            .flatMap(column -> column.path().stream())
             .collect(Collectors.toSet());
-    ArrayNode aliases =
-        table.put("alias", node.path("alias").asText()).putArray("column_name_alias");
-    table.set("sample", node.get("sample"));
+    return NodeMapper.transformTree(
+        root,
+        node ->
+            node instanceof FromItem table
+                ? findSource(table)
+                    .map(source -> narrowSource(table, source, usedNames, tables))
+                    .orElse(table)
+                : node);
+  }
+
+  private FromItem narrowSource(
+      FromItem table, Relation source, Set<String> usedNames, Map<String, Relation> tables) {
+    List<String> aliases = new ArrayList<>();
     List<String> columns = new ArrayList<>();
-    for (int index = 0; index < relation.columns().size(); index++) {
-      JsonNode alias = node.path("column_name_alias").path(index);
+    for (int index = 0;
+        index < Math.min(source.columns().size(), table.columnAliases().size());
+        index++) {
+      String alias = table.columnAliases().get(index);
       if (usedNames.contains(alias) || index == 0) {
         aliases.add(alias);
-        columns.add(relation.columns().get(index));
+        columns.add(source.columns().get(index));
       }
     }
-    tables.put(name, new Relation(relation.operator(), columns, relation.order()));
-    SyntaxTrees.replaceNode(node, table);
+    return new FromItem(
+        addTable(new Relation(source.operator(), columns, source.order()), tables),
+        table.alias(),
+        aliases,
+        table.sample());
   }
 
-  private static int countColumns(JsonNode query) {
-    if (query.has("children")) {
-      return countColumns(query.path("children").path(0));
+  private NamedTable addTable(Relation relation, Map<String, Relation> tables) {
+    String name = factory.createName("table");
+    tables.put(name, relation);
+    return new NamedTable(List.of(name), null);
+  }
+
+  private static int countColumns(Query query) {
+    if (query.body() instanceof Compound compound) {
+      return countColumns(compound.branches().get(0));
     }
+    Select select = (Select) query.body();
     // The parser wraps VALUES in SELECT *.
-    return SyntaxTrees.getClassName(query.path("select_list").path(0)).equals("STAR")
-        ? query.path("from_table").path("values").path(0).size()
-        : query.path("select_list").size();
+    return select.items().get(0).expression() instanceof Star
+            && select.from().source() instanceof ValueRows values
+        ? values.rows().get(0).size()
+        : select.items().size();
   }
 
-  private Relation translateSetOperation(JsonNode query) {
-    String type = query.path("setop_type").asText();
-    if (!query.path("modifiers").isEmpty()
-        || !Set.of("UNION", "EXCEPT", "INTERSECT").contains(type)) {
-      throw new UnsupportedPlanException("a set operation of type " + type + " or with modifiers");
+  private Relation translateSetOperation(Compound compound, List<Modifier> modifiers) {
+    if (!modifiers.isEmpty() || compound.kind() == Compound.Kind.UNION_BY_NAME) {
+      throw new UnsupportedPlanException(
+          "a set operation of type " + compound.kind() + " or with modifiers");
     }
-    List<Relation> branches =
-        query.path("children").valueStream().map(this::translateQuery).toList();
+    List<Relation> branches = compound.branches().stream().map(this::translateQuery).toList();
     return createRelation(
         new SetOperation(
-            type + (query.path("setop_all").asBoolean(true) ? " ALL" : ""),
+            compound.kind() + (compound.isAll() ? " ALL" : ""),
             branches,
             createColumns(branches.get(0).columns().size())));
   }
 
-  private Relation translateSelect(JsonNode select) {
-    if (select.hasNonNull("having")
-        || select.hasNonNull("qualify")
-        || (select.path("group_sets").size() > 1
-            && !SyntaxTrees.callsAny(select.path("select_list"), Set.of("any_value")))
-        || !select.path("aggregate_handling").asText().equals("STANDARD_HANDLING")) {
+  private Relation translateSelect(Select select, List<Modifier> modifiers) {
+    if (select.having() != null
+        || select.qualify() != null
+        || (select.groupBy().sets().size() > 1
+            && select.items().stream()
+                .noneMatch(item -> SyntaxTrees.hasCall(item.expression(), "any_value")))
+        || select.groupBy().isAll()) {
       throw new UnsupportedPlanException("HAVING, QUALIFY, GROUP BY ALL or grouping sets");
     }
     ColumnScope scope = new ColumnScope();
-    Relation from = translateTable(select.path("from_table"), scope);
-    if (select.hasNonNull("sample")) {
-      from = translateSample(select.path("sample"), from);
+    Relation from = translateTable(select.from(), scope);
+    if (select.sample() != null) {
+      from = translateSample(select.sample(), from);
     }
-    return new SelectTranslator(factory, aggregateNames, select, scope, from).translateClauses();
+    return new SelectTranslator(factory, aggregateNames, select, modifiers, scope, from)
+        .translateClauses();
   }
 
-  private Relation translateSample(JsonNode sample, Relation input) {
-    String method = sample.path("method").asText();
-    JsonNode size = sample.path("sample_size").path("value");
-    boolean isPercentage = sample.path("is_percentage").asBoolean();
-    if (sample.path("seed").asLong(-1) >= 0 || isPercentage == method.equals("Reservoir")) {
+  private Relation translateSample(Sample sample, Relation input) {
+    String method = sample.method();
+
+    boolean isPercentage = sample.isPercentage();
+    if (sample.seed() >= 0 || isPercentage == method.equals("Reservoir")) {
       throw new UnsupportedPlanException("a sample with a seed, or of an exact percentage");
     }
     if (isPercentage) {
@@ -227,7 +269,7 @@ public final class QueryTranslator {
               "FROM "
                   + name
                   + " USING SAMPLE "
-                  + BigDecimal.valueOf(size.asDouble()).toPlainString()
+                  + sample.size().toPlainString()
                   + " PERCENT ("
                   + method
                   + ")");
@@ -241,44 +283,51 @@ public final class QueryTranslator {
         Project.addColumns(
             input.operator(), Map.of(column, Expression.of("random()").markVolatile()));
     return createRelation(
-        new Sort(numbered, List.of(new SortKey(column, false, false)), size.asLong(), 0));
+        new Sort(
+            numbered, List.of(new SortKey(column, false, false)), sample.size().longValue(), 0));
   }
 
-  private Relation translateTable(JsonNode table, ColumnScope scope) {
-    if (table.hasNonNull("sample")) {
+  private Relation translateTable(FromItem table, ColumnScope scope) {
+    if (table.sample() != null) {
       throw new UnsupportedPlanException("TABLESAMPLE");
     }
-    Relation relation =
-        findSource(table)
-            .orElseGet(
-                () ->
-                    switch (PlanJson.getType(table)) {
-                      case "JOIN" -> translateJoin(table, scope);
-                      case "SUBQUERY" -> translateQuery(table.path("subquery").path("node"));
-                      case "EMPTY" ->
-                          createRelation(
-                              new OpaqueQuery(
-                                  Expression.of("SELECT true"), Map.of(), createColumns(1), false));
-                      case "TABLE_FUNCTION", "EXPRESSION_LIST" ->
-                          createRelation(
-                              new OpaqueQuery(
-                                  factory.createTableQuery(new ColumnScope().resolveColumns(table)),
-                                  Map.of(),
-                                  createColumns(table.path("column_name_alias").size()),
-                                  false));
-                      default ->
-                          throw new UnsupportedPlanException(
-                              "a FROM item of type " + PlanJson.getType(table));
-                    });
+    Relation relation = findSource(table).orElseGet(() -> translateComputedTable(table, scope));
     scope.addTable(table, relation.columns());
     return relation;
   }
 
+  private Relation translateComputedTable(FromItem table, ColumnScope scope) {
+    TableSource source = table.source();
+    if (source instanceof JoinedTables join) {
+      return translateJoin(join, scope);
+    }
+    if (source instanceof DerivedTable derived) {
+      return translateQuery(derived.query());
+    }
+    if (source instanceof NoTable) {
+      return createRelation(
+          new OpaqueQuery(Expression.of("SELECT true"), Map.of(), createColumns(1), false));
+    }
+    if (source instanceof TableFunction || source instanceof ValueRows) {
+      return createRelation(
+          new OpaqueQuery(
+              factory.createTableQuery(new ColumnScope().resolveColumns(table)),
+              Map.of(),
+              createColumns(table.columnAliases().size()),
+              false));
+    }
+    throw new UnsupportedPlanException("a FROM item of type " + source.getClass().getSimpleName());
+  }
+
   /** Returns the input or common table expression that {@code table} names. */
-  private Optional<Relation> findSource(JsonNode table) {
-    CommonTable common = commonTables.get(table.path("table_name").asText());
+  private Optional<Relation> findSource(FromItem table) {
+    if (table.source() instanceof TableFunction function && function.call() instanceof Call call) {
+      return inputResolver.apply(call).map(QueryTranslator::createRelation);
+    }
+    CommonTable common =
+        table.source() instanceof NamedTable named ? commonTables.get(named.getName()) : null;
     if (common == null) {
-      return inputResolver.apply(table.path("function")).map(QueryTranslator::createRelation);
+      return Optional.empty();
     }
     Map<String, String> newNames = new HashMap<>();
     Map<String, String> sourceColumns = new LinkedHashMap<>();
@@ -294,26 +343,26 @@ public final class QueryTranslator {
             SortKey.renameColumns(common.relation().order(), newNames)));
   }
 
-  private Relation translateJoin(JsonNode join, ColumnScope scope) {
-    String kind = join.path("ref_type").asText();
+  private Relation translateJoin(JoinedTables join, ColumnScope scope) {
+    Matching kind = join.matching();
     JoinType type =
         Stream.of(JoinType.values())
-            .filter(candidate -> candidate.name().equals(join.path("join_type").asText()))
+            .filter(candidate -> candidate.name().equals(join.kind().name()))
             .findFirst()
             .orElse(null);
     if (type == null
-        || !Set.of("REGULAR", "CROSS", "ASOF").contains(kind)
-        || !join.path("using_columns").isEmpty()) {
-      throw new UnsupportedPlanException("a " + kind + " join of type " + join.path("join_type"));
+        || !Set.of(Matching.REGULAR, Matching.CROSS, Matching.ASOF).contains(kind)
+        || !join.usingColumns().isEmpty()) {
+      throw new UnsupportedPlanException("a " + kind + " join of type " + join.kind());
     }
-    Relation left = translateTable(join.path("left"), scope);
-    JsonNode rightTable = join.path("right");
-    JsonNode function = rightTable.path("function");
+    Relation left = translateTable(join.left(), scope);
+    FromItem rightTable = join.right();
     // The named parameters of an input's reader are parsed as column references too.
-    if (kind.equals("CROSS")
-        && !function.findValues("column_names").isEmpty()
+    if (kind == Matching.CROSS
+        && rightTable.source() instanceof TableFunction function
+        && function.hasNode(ColumnReference.class)
         && findSource(rightTable).isEmpty()) {
-      List<String> columns = createColumns(rightTable.path("column_name_alias").size());
+      List<String> columns = createColumns(rightTable.columnAliases().size());
       Operator lateral =
           new Lateral(
               left.operator(), factory.createTableQuery(scope.resolveColumns(rightTable)), columns);
@@ -324,10 +373,10 @@ public final class QueryTranslator {
     Join result =
         createJoin(
             type,
-            kind.equals("ASOF"),
+            kind == Matching.ASOF,
             left.operator(),
             right.operator(),
-            scope.resolveColumns(join.path("condition")));
+            scope.resolveConjuncts(join.condition()));
     if (result.markerColumn() != null) {
       scope.addMarker(result.markerColumn());
     }
@@ -340,18 +389,21 @@ public final class QueryTranslator {
   }
 
   private Join createJoin(
-      JoinType type, boolean isAsOf, Operator left, Operator right, JsonNode condition) {
+      JoinType type, boolean isAsOf, Operator left, Operator right, List<SqlExpression> terms) {
     ProjectionBuilder leftKeys = new ProjectionBuilder(factory);
     ProjectionBuilder rightKeys = new ProjectionBuilder(factory);
     List<JoinKey> keys = new ArrayList<>();
     List<Expression> conditions = new ArrayList<>();
-    for (JsonNode term : SyntaxTrees.listConjuncts(condition)) {
-      String equality = EQUALITIES.get(PlanJson.getType(term));
-      String comparison =
-          equality == null && isAsOf ? INEQUALITIES.get(PlanJson.getType(term)) : equality;
-      boolean isSwapped = equality != null && readsOnly(term.path("left"), right);
-      JsonNode leftOperand = term.path(isSwapped ? "right" : "left");
-      JsonNode rightOperand = term.path(isSwapped ? "left" : "right");
+    for (SqlExpression conjunct : terms) {
+      if (!(conjunct instanceof Comparison term)) {
+        conditions.add(factory.createExpression(conjunct));
+        continue;
+      }
+      String equality = EQUALITIES.get(term.type());
+      String comparison = equality == null && isAsOf ? INEQUALITIES.get(term.type()) : equality;
+      boolean isSwapped = equality != null && readsOnly(term.left(), right);
+      SqlExpression leftOperand = isSwapped ? term.right() : term.left();
+      SqlExpression rightOperand = isSwapped ? term.left() : term.right();
       if (comparison != null && readsOnly(leftOperand, left) && readsOnly(rightOperand, right)) {
         keys.add(
             new JoinKey(
@@ -370,7 +422,7 @@ public final class QueryTranslator {
         type == JoinType.MARK ? factory.createColumn() : null);
   }
 
-  private static boolean readsOnly(JsonNode operand, Operator input) {
+  private static boolean readsOnly(SqlExpression operand, Operator input) {
     Set<String> columns = SyntaxTrees.listColumns(operand);
     return !columns.isEmpty() && input.listColumns().containsAll(columns);
   }

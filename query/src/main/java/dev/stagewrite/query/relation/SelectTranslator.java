@@ -1,11 +1,22 @@
 package dev.stagewrite.query.relation;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.query.analysis.FunctionRules;
-import dev.stagewrite.query.analysis.PlanJson;
+import dev.stagewrite.query.analysis.Expressions;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Modifier;
+import dev.stagewrite.query.syntax.Modifier.DistinctOn;
+import dev.stagewrite.query.syntax.Modifier.Limit;
+import dev.stagewrite.query.syntax.Modifier.OrderBy;
+import dev.stagewrite.query.syntax.NodeMapper;
+import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.TableSource.NoTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -20,11 +32,11 @@ import java.util.stream.Stream;
 final class SelectTranslator {
   private final ExpressionFactory factory;
   private final Set<String> aggregateNames;
-  private final JsonNode select;
+  private final Select select;
   private final ColumnScope scope;
 
   /** The select list and the modifiers. Each step replaces what it has computed by a column. */
-  private final ObjectNode outputs = JsonNodeFactory.instance.objectNode();
+  private Query outputs;
 
   private Operator operator;
   private List<SortKey> order;
@@ -32,27 +44,29 @@ final class SelectTranslator {
   SelectTranslator(
       ExpressionFactory factory,
       Set<String> aggregateNames,
-      JsonNode select,
+      Select select,
+      List<Modifier> modifiers,
       ColumnScope scope,
       Relation from) {
     this.factory = factory;
     this.aggregateNames = aggregateNames;
     this.select = select;
     this.scope = scope;
+    this.outputs =
+        scope.resolveColumns(
+            new Query(
+                List.of(), new Select(select.items(), new FromItem(new NoTable())), modifiers));
     this.operator = from.operator();
     this.order = from.order();
   }
 
   Relation translateClauses() {
-    outputs.set("items", scope.resolveColumns(select.path("select_list")));
-    outputs.set("modifiers", scope.resolveColumns(select.path("modifiers")));
-    outputs.path("items").forEach(item -> ((ObjectNode) item).remove("alias"));
-    List<JsonNode> conditions =
-        SyntaxTrees.listConjuncts(scope.resolveColumns(select.path("where_clause")));
+
+    List<SqlExpression> conditions = scope.resolveConjuncts(select.where());
     if (!conditions.isEmpty()) {
       operator = new Filter(operator, conditions.stream().map(factory::createExpression).toList());
     }
-    if (select.path("group_sets").size() > 1) {
+    if (select.groupBy().sets().size() > 1) {
       translateGroupingSets();
     } else {
       replaceGroupingCalls();
@@ -64,23 +78,20 @@ final class SelectTranslator {
 
   /** With one grouping set, no key is ever absent. */
   private void replaceGroupingCalls() {
-    for (JsonNode node : PlanJson.listObjects(outputs)) {
-      if (isGroupingCall(node)) {
-        SyntaxTrees.replaceNode(
-            node, (ObjectNode) factory.parseQuery("SELECT 0::BIGINT").at("/select_list/0"));
-      }
-    }
+    outputs =
+        NodeMapper.transformTree(
+            outputs, node -> isGroupingCall(node) ? factory.parseExpression("0::BIGINT") : node);
   }
 
   /** Aggregates the shared input rows once for each set, so that total rows see their order too. */
   private void translateGroupingSets() {
-    List<JsonNode> groups =
-        scope.resolveColumns(select.path("group_expressions")).valueStream().toList();
-    Map<JsonNode, String> columns = new LinkedHashMap<>();
-    SyntaxTrees.extractNodes(
-        outputs,
-        node -> groups.contains(node) || isAggregateCall(node) || isGroupingCall(node),
-        node -> columns.computeIfAbsent(node, unused -> factory.createColumn()));
+    List<SqlExpression> groups = resolveGroups();
+    Map<SqlExpression, String> columns = new LinkedHashMap<>();
+    outputs =
+        SyntaxTrees.extractExpressions(
+            outputs,
+            node -> groups.contains(node) || isAggregateCall(node) || isGroupingCall(node),
+            node -> columns.computeIfAbsent(node, unused -> factory.createColumn()));
     Set<String> requiredColumns = new HashSet<>(SortKey.listColumns(order));
     Stream.concat(groups.stream(), columns.keySet().stream())
         .forEach(node -> requiredColumns.addAll(SyntaxTrees.listColumns(node)));
@@ -90,10 +101,8 @@ final class SelectTranslator {
             ColumnPruner.pruneColumns(operator, requiredColumns),
             false);
     List<Relation> branches =
-        select
-            .path("group_sets")
-            .valueStream()
-            .map(set -> set.valueStream().map(index -> groups.get(index.asInt())).toList())
+        select.groupBy().sets().stream()
+            .map(set -> set.stream().map(groups::get).toList())
             .map(keys -> translateGroupingSet(rows, keys, columns.keySet()))
             .toList();
     operator = new SetOperation("UNION ALL", branches, List.copyOf(columns.values()));
@@ -101,27 +110,27 @@ final class SelectTranslator {
   }
 
   private Relation translateGroupingSet(
-      SharedQuery rows, List<JsonNode> keys, Set<JsonNode> results) {
+      SharedQuery rows, List<SqlExpression> keys, Set<SqlExpression> results) {
     Map<String, String> newNames = new HashMap<>();
     Operator input = SharedReference.ofNewColumns(rows, factory, newNames);
     ProjectionBuilder projection = new ProjectionBuilder(factory);
-    Map<JsonNode, String> columns = new LinkedHashMap<>();
+    Map<SqlExpression, String> columns = new LinkedHashMap<>();
     keys.forEach(
         key -> columns.put(key, projection.addKey(SyntaxTrees.renameColumns(key, newNames))));
     List<String> keyColumns = List.copyOf(columns.values());
     Map<String, AggregateCall> calls = new LinkedHashMap<>();
     Map<String, Expression> masks = new LinkedHashMap<>();
-    for (JsonNode result : results) {
+    for (SqlExpression result : results) {
       String column = columns.computeIfAbsent(result, unused -> factory.createColumn());
-      JsonNode renamed = SyntaxTrees.renameColumns(result, newNames);
+      SqlExpression renamed = SyntaxTrees.renameColumns(result, newNames);
       if (isGroupingCall(result)) {
         long mask = 0;
-        for (JsonNode argument : result.path("children")) {
+        for (SqlExpression argument : ((Operation) result).operands()) {
           mask = 2 * mask + (keys.contains(argument) ? 0 : 1);
         }
         masks.put(column, Expression.of(mask + "::BIGINT"));
       } else if (isAggregateCall(result)) {
-        calls.put(column, translateCall(renamed));
+        calls.put(column, translateCall((Call) renamed));
       } else if (!keys.contains(result)) {
         // A NULL of the absent key's type.
         calls.put(
@@ -142,41 +151,47 @@ final class SelectTranslator {
         List.of());
   }
 
-  private static boolean isGroupingCall(JsonNode node) {
-    return PlanJson.getType(node).equals("GROUPING_FUNCTION");
+  private List<SqlExpression> resolveGroups() {
+    return select.groupBy().keys().stream().map(scope::resolveColumns).toList();
   }
 
-  private boolean isAggregateCall(JsonNode node) {
-    return SyntaxTrees.getClassName(node).equals("FUNCTION")
-        && aggregateNames.contains(SyntaxTrees.getFunctionName(node));
+  private static boolean isGroupingCall(SqlNode node) {
+    return node instanceof Operation operation
+        && operation.type() == OperationType.GROUPING_FUNCTION;
+  }
+
+  private boolean isAggregateCall(SqlExpression node) {
+    return node instanceof Call call
+        && call.over() == null
+        && aggregateNames.contains(call.getName());
   }
 
   private void translateAggregate() {
     ProjectionBuilder projection = new ProjectionBuilder(factory);
-    Map<JsonNode, String> columns = new HashMap<>();
+    Map<SqlExpression, String> columns = new HashMap<>();
     List<String> keys = new ArrayList<>();
-    for (JsonNode group : scope.resolveColumns(select.path("group_expressions"))) {
+    for (SqlExpression group : resolveGroups()) {
       String key = projection.addKey(refusePosition(group));
       keys.add(key);
       // A constant stays one, because some functions need constant arguments.
-      if (!SyntaxTrees.listColumns(group).isEmpty()
-          || SyntaxTrees.callsAny(group, FunctionRules.VOLATILE_FUNCTIONS)) {
+      if (!SyntaxTrees.listColumns(group).isEmpty() || Expressions.isVolatile(group)) {
         columns.put(group, key);
       }
     }
     Map<String, AggregateCall> calls = new LinkedHashMap<>();
-    SyntaxTrees.extractNodes(
-        outputs,
-        node -> columns.containsKey(node) || isAggregateCall(node),
-        node ->
-            columns.computeIfAbsent(
-                node,
-                call -> {
-                  String column = factory.createColumn();
-                  calls.put(column, translateCall(call));
-                  return column;
-                }));
-    if (!calls.isEmpty() || !select.path("group_sets").isEmpty()) {
+    outputs =
+        SyntaxTrees.extractExpressions(
+            outputs,
+            node -> columns.containsKey(node) || isAggregateCall(node),
+            node ->
+                columns.computeIfAbsent(
+                    node,
+                    call -> {
+                      String column = factory.createColumn();
+                      calls.put(column, translateCall((Call) call));
+                      return column;
+                    }));
+    if (!calls.isEmpty() || !select.groupBy().sets().isEmpty()) {
       boolean needsOrder = calls.values().stream().anyMatch(AggregateCall::isOrderSensitive);
       operator =
           new Aggregate(
@@ -188,59 +203,59 @@ final class SelectTranslator {
     }
   }
 
-  private AggregateCall translateCall(JsonNode call) {
-    if (call.path("arguments")
-        .valueStream()
-        .anyMatch(argument -> !argument.path("name").asText().isEmpty())) {
+  private AggregateCall translateCall(Call call) {
+    if (call.arguments().stream().anyMatch(argument -> !argument.alias().isEmpty())) {
       throw new UnsupportedPlanException("an aggregate with a named argument");
     }
     return new AggregateCall(
-        SyntaxTrees.getFunctionName(call),
-        SyntaxTrees.listArguments(call).stream().map(factory::createExpression).toList(),
-        call.path("distinct").asBoolean(),
-        call.path("order_bys")
-            .path("orders")
-            .valueStream()
+        call.getName(),
+        call.listOperands().stream().map(factory::createExpression).toList(),
+        call.isDistinct(),
+        call.orderKeys().stream()
             .map(
-                term ->
+                key ->
                     Expression.of(
-                        toSortKey("%s", term).formatTerm(),
-                        factory.createExpression(term.path("expression"))))
+                        SortKey.of("%s", key).formatTerm(),
+                        factory.createExpression(key.expression())))
             .toList(),
-        call.hasNonNull("filter") ? factory.createExpression(call.path("filter")) : null,
-        call.path("export_state").asBoolean());
+        call.filter() == null ? null : factory.createExpression(call.filter()),
+        call.exportsState());
   }
 
   private void translateWindows() {
     ProjectionBuilder projection = new ProjectionBuilder(factory);
     Map<Set<String>, Map<String, Expression>> callsByKeys = new LinkedHashMap<>();
     Map<String, Expression> inputOrderCalls = new LinkedHashMap<>();
-    Map<JsonNode, String> columnsByCall = new HashMap<>();
-    SyntaxTrees.extractNodes(
-        outputs,
-        node -> SyntaxTrees.getClassName(node).equals("WINDOW"),
-        call -> {
-          Set<String> keys = new LinkedHashSet<>();
-          for (JsonNode partition : call.path("partitions")) {
-            String key = projection.addKey(partition);
-            keys.add(key);
-            SyntaxTrees.replaceNode(partition, SyntaxTrees.createReference(key));
-          }
-          // QUALIFY with the alias of a select item repeats that item's call.
-          Expression expression = factory.createExpression(call);
-          String column =
-              expression.isVolatile()
-                  ? factory.createColumn()
-                  : columnsByCall.computeIfAbsent(call, unused -> factory.createColumn());
-          if (keys.isEmpty() && Window.readsInputOrder(call)) {
-            inputOrderCalls.put(column, expression);
-          } else {
-            callsByKeys
-                .computeIfAbsent(keys, unused -> new LinkedHashMap<>())
-                .put(column, expression);
-          }
-          return column;
-        });
+    Map<SqlExpression, String> columnsByCall = new HashMap<>();
+    outputs =
+        SyntaxTrees.extractExpressions(
+            outputs,
+            node -> node instanceof Call call && call.over() != null,
+            node -> {
+              WindowCall original = WindowCall.of(node);
+              List<SqlExpression> partitions = new ArrayList<>();
+              Set<String> keys = new LinkedHashSet<>();
+              for (SqlExpression partition : original.over().partitionKeys()) {
+                String key = projection.addKey(partition);
+                keys.add(key);
+                partitions.add(new ColumnReference(key));
+              }
+              Call call = original.withKeys(partitions, original.over().orderKeys()).call();
+              // QUALIFY with the alias of a select item repeats that item's call.
+              Expression expression = factory.createExpression(call);
+              String column =
+                  expression.isVolatile()
+                      ? factory.createColumn()
+                      : columnsByCall.computeIfAbsent(call, unused -> factory.createColumn());
+              if (keys.isEmpty() && Window.readsInputOrder(expression)) {
+                inputOrderCalls.put(column, expression);
+              } else {
+                callsByKeys
+                    .computeIfAbsent(keys, unused -> new LinkedHashMap<>())
+                    .put(column, expression);
+              }
+              return column;
+            });
     operator = projection.addColumns(operator);
     // These calls come first, because every other window reorders the rows.
     if (!inputOrderCalls.isEmpty()) {
@@ -258,57 +273,49 @@ final class SelectTranslator {
 
   private Relation translateOutputs() {
     ProjectionBuilder projection = new ProjectionBuilder(factory);
-    List<String> columns = outputs.path("items").valueStream().map(projection::addItem).toList();
-    List<String> distinctKeys = List.of();
-    JsonNode limit = MissingNode.getInstance();
-    for (JsonNode modifier : outputs.path("modifiers")) {
-      switch (PlanJson.getType(modifier)) {
-        case "DISTINCT_MODIFIER" -> {
-          JsonNode targets = modifier.path("distinct_on_targets");
-          distinctKeys =
-              targets.isEmpty()
-                  ? columns
-                  : targets
-                      .valueStream()
-                      .map(target -> projection.addKey(refusePosition(target)))
-                      .toList();
-        }
-        case "ORDER_MODIFIER" ->
-            order =
-                modifier
-                    .path("orders")
-                    .valueStream()
-                    .map(
-                        term ->
-                            toSortKey(
-                                projection.addKey(refusePosition(term.path("expression"))), term))
-                    .toList();
-        case "LIMIT_MODIFIER" -> limit = modifier;
-        default -> throw new UnsupportedPlanException("a " + PlanJson.getType(modifier));
-      }
+    List<String> columns =
+        ((Select) outputs.body())
+            .items().stream().map(item -> projection.addItem(item.expression())).toList();
+    List<String> distinctKeys =
+        outputs
+            .findModifier(DistinctOn.class)
+            .map(
+                distinct ->
+                    distinct.keys().isEmpty()
+                        ? columns
+                        : distinct.keys().stream()
+                            .map(key -> projection.addKey(refusePosition(key)))
+                            .toList())
+            .orElse(List.of());
+    Optional<OrderBy> orderBy = outputs.findModifier(OrderBy.class);
+    if (orderBy.isPresent()) {
+      order =
+          orderBy.get().keys().stream()
+              .map(key -> SortKey.of(projection.addKey(refusePosition(key.expression())), key))
+              .toList();
     }
     operator = projection.addColumns(operator);
-    if (!order.isEmpty()
-        && outputs.path("modifiers").valueStream().noneMatch(modifier -> modifier.has("orders"))
-        && SyntaxTrees.callsAny(outputs, Set.of("unnest"))) {
+    if (!order.isEmpty() && orderBy.isEmpty() && SyntaxTrees.hasCall(outputs, "unnest")) {
       orderUnnestedRows();
     }
     if (!distinctKeys.isEmpty()) {
       operator = new Distinct(operator, distinctKeys.stream().distinct().toList(), order);
     }
-    if (!limit.isMissingNode()) {
-      if (!limit.path("limit_type").asText("ROW_COUNT").equals("ROW_COUNT")) {
-        throw new UnsupportedPlanException("a LIMIT in percent");
-      }
-      Sort sort =
-          new Sort(
-              operator,
-              order,
-              limit.hasNonNull("limit") ? parseRowCount(limit.path("limit")) : null,
-              limit.hasNonNull("offset") ? parseRowCount(limit.path("offset")) : 0);
-      operator = sort.limit() == null && sort.offset() == 0 ? operator : sort;
-    }
+    outputs.findModifier(Limit.class).ifPresent(this::translateLimit);
     return new Relation(operator, columns, order);
+  }
+
+  private void translateLimit(Limit limit) {
+    if (limit.isPercentage()) {
+      throw new UnsupportedPlanException("a LIMIT in percent");
+    }
+    Sort sort =
+        new Sort(
+            operator,
+            order,
+            limit.count() == null ? null : parseRowCount(limit.count()),
+            limit.offset() == null ? 0 : parseRowCount(limit.offset()));
+    operator = sort.limit() == null && sort.offset() == 0 ? operator : sort;
   }
 
   /**
@@ -323,23 +330,16 @@ final class SelectTranslator {
     order = SortKey.appendColumns(order, List.of(number));
   }
 
-  private static long parseRowCount(JsonNode value) {
+  private static long parseRowCount(SqlExpression value) {
     return SyntaxTrees.findInteger(value)
         .orElseThrow(() -> new UnsupportedPlanException("a computed LIMIT or OFFSET"));
   }
 
   /** An integer literal as a key would be a position in the select list. */
-  private static JsonNode refusePosition(JsonNode key) {
-    if (key.path("literal").path("kind").asText().equals("INTEGER")) {
+  private static SqlExpression refusePosition(SqlExpression key) {
+    if (key.findLiteral(Literal.Kind.INTEGER).isPresent()) {
       throw new UnsupportedPlanException("a key that is given by its position");
     }
     return key;
-  }
-
-  private static SortKey toSortKey(String column, JsonNode term) {
-    return new SortKey(
-        column,
-        PlanJson.getType(term).equals("DESCENDING"),
-        term.path("null_order").asText().equals("NULLS FIRST"));
   }
 }

@@ -2,8 +2,8 @@ package dev.stagewrite.query.relation;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.stagewrite.query.syntax.OrderKey;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -39,16 +39,24 @@ public record SortKey(String column, boolean isDescending, boolean isNullsFirst)
   }
 
   /** Returns the syntax tree of this term. */
-  public JsonNode toTree() {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("type", isDescending ? "DESCENDING" : "ASCENDING")
-        .put("null_order", isNullsFirst ? "NULLS FIRST" : "NULLS LAST")
-        .set("expression", SyntaxTrees.createReference(column));
+  public OrderKey toTree() {
+    return new OrderKey(
+        new ColumnReference(column),
+        isDescending ? OrderKey.Direction.DESCENDING : OrderKey.Direction.ASCENDING,
+        isNullsFirst ? OrderKey.NullOrder.NULLS_FIRST : OrderKey.NullOrder.NULLS_LAST);
+  }
+
+  /** Returns a key that sorts {@code column} as {@code key} sorts its expression. */
+  public static SortKey of(String column, OrderKey key) {
+    return new SortKey(
+        column, key.isDescending(), key.nullOrder() == OrderKey.NullOrder.NULLS_FIRST);
   }
 
   /** Returns the SQL of this term. */
   public String formatTerm() {
     return column + (isDescending ? " DESC" : "") + (isNullsFirst ? " NULLS FIRST" : " NULLS LAST");
   }
+
+/** Returns the argument of {@code create_sort_key} that follows the value of {@code key}. */
+public static String formatModifiers(OrderKey key) { return "'" + (key.isDescending() ? "DESC" : "ASC") + (key.nullOrder() == OrderKey.NullOrder.NULLS_FIRST ? " NULLS FIRST'" : " NULLS LAST'"); }
 }

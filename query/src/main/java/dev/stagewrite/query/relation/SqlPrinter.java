@@ -1,7 +1,8 @@
 package dev.stagewrite.query.relation;
 
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,22 +153,25 @@ public final class SqlPrinter {
    * matches.
    */
   private static boolean isRangeFilterWithResidual(Join join) {
+    List<Comparison> comparisons =
+        join.conditions().stream()
+            .flatMap(condition -> condition.findTree(Comparison.class).stream())
+            .toList();
     return (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI)
         && join.keys().isEmpty()
         && join.conditions().size() > 2
-        && join.conditions().stream()
-                .filter(
-                    condition ->
-                        PlanJson.getType(condition.getTree())
-                            .matches("COMPARE_(LESS|GREATER)THAN.*"))
+        && comparisons.stream()
+                .map(Comparison::type)
+                .filter(QueryTranslator.INEQUALITIES::containsKey)
                 .count()
             >= 2
-        && !join.conditions().stream()
-            .map(Expression::getTree)
-            .allMatch(
-                tree ->
-                    tree.path("left").has("column_names")
-                        && tree.path("right").has("column_names"));
+        && comparisons.stream()
+                .filter(
+                    term ->
+                        term.left() instanceof ColumnReference
+                            && term.right() instanceof ColumnReference)
+                .count()
+            < join.conditions().size();
   }
 
   private static <T> String formatWith(Map<String, T> definitions, Function<T, String> formatter) {

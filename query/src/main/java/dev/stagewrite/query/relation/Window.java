@@ -1,7 +1,5 @@
 package dev.stagewrite.query.relation;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +14,8 @@ public record Window(
     Operator input, List<String> keys, Map<String, Expression> calls, List<SortKey> inputOrder)
     implements Operator {
   /** Returns whether {@code call} is an aggregate whose frame is its whole partition. */
-  public static boolean isPartitionAggregate(JsonNode call) {
-    String end = call.path("end").asText();
-    return PlanJson.getType(call).equals("WINDOW_AGGREGATE")
-        && call.path("start").asText().equals("UNBOUNDED_PRECEDING")
-        && (end.equals("UNBOUNDED_FOLLOWING")
-            || (end.equals("CURRENT_ROW_RANGE") && call.path("orders").isEmpty()))
-        && call.path("exclude_clause").asText("NO_OTHER").equals("NO_OTHER")
-        && call.path("arg_orders").isEmpty()
-        && !AggregateCall.ORDER_SENSITIVE_FUNCTIONS.contains(SyntaxTrees.getFunctionName(call));
+  public static boolean isPartitionAggregate(Expression call) {
+    return WindowCall.find(call).filter(WindowCall::isPartitionAggregate).isPresent();
   }
 
   @Override
@@ -54,11 +45,13 @@ public record Window(
 
   @Override
   public boolean isOrderSensitive() {
-    return calls.values().stream().map(Expression::getTree).anyMatch(Window::readsInputOrder);
+    return calls.values().stream().anyMatch(Window::readsInputOrder);
   }
 
   /** Returns whether the result of {@code call} follows the order in which its rows arrive. */
-  static boolean readsInputOrder(JsonNode call) {
-    return call.path("orders").isEmpty() && !isPartitionAggregate(call);
+  static boolean readsInputOrder(Expression call) {
+    return WindowCall.find(call)
+        .map(window -> window.over().orderKeys().isEmpty() && !window.isPartitionAggregate())
+        .orElse(true);
   }
 }

@@ -1,0 +1,69 @@
+# Exact arithmetic
+
+## Problem
+
+DuckDB's `/` and `avg` return DOUBLE. `round(amount * 15 / 100, 2)` was a cent off for 1,492 of 60,000 amounts, and
+`coalesce(max(rate), sum(amount))` published 1.00 for a rate of 1.0049. No test noticed, because the tests compared
+with DuckDB.
+
+## What to compute
+
+Wrong results of 60,000 rows, with each formula rewritten separately:
+
+| Formula | DuckDB | Decimal quotient | DOUBLE rounded to 15 digits | Fraction |
+|---|---|---|---|---|
+| `round(a / 30 * days, 2)` | 1,364 | 581 | 0 | 0 |
+| `round(a - a / 1.2, 2)` | 7,363 | 0 | 113 | 0 |
+| `a / days * days = a` | 5,940 | 35,408 | 0 | 0 |
+
+## How to compute a fraction
+
+- **SQL on numerators and denominators.** A prototype of four operators took 36 ns a row with BIGINT, and 602 with
+  HUGEINT. A product of two `DECIMAL(38,18)` values of 100 already overflows HUGEINT, and `BIGNUM * BIGNUM` is a DOUBLE.
+  Every sum repeats its denominators, so each needs a `Let`.
+- **A Java scalar function that evaluates a whole formula** was chosen. It uses longs, and BigInteger when they would
+  overflow, so no intermediate value fails. Each operand appears once. The price is that stage SQL needs Stagewrite's
+  engine, and about twice the time of the BIGINT prototype.
+
+Between operators, a fraction is text: its continued fraction, encoded so that text order is numeric order. So hash
+joins, ASOF joins, `IN`, `min`, `DISTINCT` and the exchange need no change. A pair of HUGEINTs would neither sort nor
+hold every value. A sum is a sum of integer limbs, which the planner splits like any other sum.
+
+With varying divisors no common denominator exists. The first design carried 18 places and rounded the sum to 12,
+which loses digits, and still makes `sum * 3` differ from 1 if the sum is 1/3. Terms now carry 30 places, and the
+result is the simplest fraction within their error.
+
+## Where to rewrite
+
+- **On the bound plan, matched to the text by location.** Rejected after reading plans. The binder folds `15 / 100` to
+  the DOUBLE 0.15, and drops a cast of a quotient to DOUBLE. `a / 3` in `a / 3 % 2` has no location, and nodes from a
+  macro have offsets into the macro's text.
+- **On the output of `EXPLAIN (SQL)`.** Not built. It has the same folded constants, a `delete` condition must stay an
+  expression, and `verify --rerun` would depend on the export that it is meant to check.
+- **On the syntax tree, with a name resolver** was chosen. DuckDB still decides each type: the rule describes the
+  expression alone, over typed NULLs. A query without a division or average is never resolved. A subquery gains a
+  column only for a quotient that is consumed outside it, and stars exclude that column.
+
+A wrong guess: a guard against a copied name being captured by a later alias was unnecessary, because DuckDB refuses
+such a query itself. Two forms escaped the first version silently, `WITHIN GROUP` and a comparison of rows.
+
+## Cost
+
+Nanoseconds a row on one thread of a shared, loaded machine, for 2 million rows. Each range is three alternating runs,
+after one run to warm up.
+
+| Expression | DuckDB | Exact |
+|---|---|---|
+| `round(amount * 15 / 100, 2)` | 43 to 44 | 67 to 146 |
+| `(amount * 15 / 100)::DECIMAL(18, 2)` | 24 to 26 | 113 to 134 |
+| `amount / days > 100` | 8 to 11 | 80 to 90 |
+| `amount / days > id % 1000` | 8 to 12 | 178 to 232 |
+| `round(avg(amount), 2)` | 3 | 3 |
+| `round(sum(amount / 12), 2)` | 4 | 76 to 88 |
+| `sum(round(amount / days, 2))::DECIMAL(18, 2)` | 44 to 46 | 303 to 322 |
+| `round(q, 2)` of a subquery's `amount / days` | 39 to 44 | 501 to 587 |
+| `round(sum(amount / days), 2)` | 5 | 1,036 to 1,080 |
+
+In a second process, the first row took 316, 466 and then 65. Encoding narrow terms without BigInteger took the
+subquery's case from between 621 and 857 to the figure above. The last row evaluates its term once for each of two
+limbs and once to detect zero divisors, and has the most headroom.
