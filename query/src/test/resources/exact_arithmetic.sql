@@ -198,3 +198,12 @@ SELECT coalesce(wide * 100000000000000000000000000000000000, rate) FROM t
 
 SELECT rate::DECIMAL(38, 2), coalesce(round(rate, 2), wide), coalesce(rate, amount), coalesce(wide, 0), [rate]::DECIMAL(9, 1)[] FROM t WHERE id = 1
 -- same: 1.00|1.00|1.0049|1.00|[1.0]
+
+SELECT floor(COLUMNS('amount|ratio') / 0.05) FROM t WHERE id = 2
+-- 82.0|81.0
+
+SELECT q.floor() FROM (SELECT amount / 0.05 AS q FROM t WHERE id = 2)
+-- 82.0
+
+SELECT trunc(COLUMNS(*)) FROM (SELECT amount / 0.05 AS a, -amount / 0.05 AS b FROM t WHERE id = 2)
+-- 82.0|-82.0

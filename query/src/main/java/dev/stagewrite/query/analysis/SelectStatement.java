@@ -1,6 +1,5 @@
 package dev.stagewrite.query.analysis;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
@@ -13,7 +12,6 @@ import dev.stagewrite.query.syntax.SqlExpression.Parameter;
 import dev.stagewrite.query.syntax.SqlExpression.TypeName;
 import dev.stagewrite.query.syntax.SqlNode;
 import dev.stagewrite.query.syntax.SqlParser;
-import dev.stagewrite.query.syntax.SyntaxReader;
 import dev.stagewrite.query.syntax.TableSource.Show;
 import dev.stagewrite.query.syntax.TableSource.TableFunction;
 import java.util.List;
@@ -99,11 +97,6 @@ public final class SelectStatement {
         && call.hasName("row_number")
         && call.over() != null
         && call.over().end().type() == Over.BoundaryType.CURRENT_ROW_ROWS;
-  }
-
-  /** Returns {@link #isFramedRowNumber(SqlNode)} for a serialized expression. */
-  public static boolean isFramedRowNumber(JsonNode node) {
-    return node.isObject() && isFramedRowNumber(SyntaxReader.readExpression(node));
   }
 
   /** Returns this statement with the equivalent text {@code newSql}. */

@@ -61,10 +61,7 @@ final class ConsumerRewriter {
     if (expression instanceof Subquery subquery && subquery.operand() != null) {
       return rewriteQuantifier(subquery, subquery.operand());
     }
-    if (!(expression instanceof Comparison
-        || expression instanceof Between
-        || expression.isOperation(OperationType.COMPARE_IN)
-        || expression.isOperation(OperationType.COMPARE_NOT_IN))) {
+    if (!isComparison(expression)) {
       return Optional.empty();
     }
     List<SqlExpression> operands =
@@ -79,6 +76,26 @@ final class ConsumerRewriter {
                 expression instanceof Comparison comparison && needsOnlySign(comparison)
                     ? compareFormulas(comparison.type(), formulas)
                     : analyzer.replaceOperands(expression, operands, formulas));
+  }
+
+  /** Returns whether {@code expression} would consume an operand that is a quotient. */
+  static boolean mayConsume(SqlExpression expression) {
+    return expression instanceof Cast
+        || isComparison(expression)
+        || isRounding(expression)
+        || expression.isCall("sign", "nullif");
+  }
+
+  private static boolean isRounding(SqlExpression expression) {
+    return expression.isCall(
+        "round", "round_even", "roundbankers", "trunc", "floor", "ceil", "ceiling", "fdiv");
+  }
+
+  private static boolean isComparison(SqlExpression expression) {
+    return expression instanceof Comparison
+        || expression instanceof Between
+        || expression.isOperation(OperationType.COMPARE_IN)
+        || expression.isOperation(OperationType.COMPARE_NOT_IN);
   }
 
   /** A sign is faster to compute than two fractions, but is no join key and is NULL for a NULL. */
@@ -108,9 +125,10 @@ final class ConsumerRewriter {
         && analyzer.hasQuotient(names.resolveExpressions(call.listOperands()))) {
       throw Refusals.createRefusal("a search in a list");
     }
+    if (isRounding(call)) {
+      return analyzer.analyzeExpression(call).map(value -> value.toCall(FractionFunction.DOUBLE));
+    }
     return switch (call.getName()) {
-      case "round", "round_even", "roundbankers", "trunc", "floor", "ceil", "ceiling", "fdiv" ->
-          analyzer.analyzeExpression(call).map(value -> value.toCall(FractionFunction.DOUBLE));
       case "sign" ->
           findQuotient(call.getOperand(0))
               .map(value -> call.withOperand(0, value.toCall(FractionFunction.DOUBLE)));

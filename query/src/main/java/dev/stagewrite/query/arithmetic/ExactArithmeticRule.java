@@ -89,9 +89,11 @@ public final class ExactArithmeticRule implements NodeMapper {
     return result;
   }
 
-  /** Returns whether this rule needs each column of a COLUMNS in {@code item} written out. */
-  public static boolean needsExpansion(SqlExpression item) {
-    return item.findOwnNodes(Call.class).stream().anyMatch(QuotientAnalyzer::isSource);
+  /** Returns whether this rule needs each column of a COLUMNS below {@code node} written out. */
+  public static boolean needsExpansion(AnalysisContext context, SqlExpression node) {
+    return (ConsumerRewriter.mayConsume(node)
+            || (node instanceof Call call && QuotientAnalyzer.isSource(call)))
+        && mayHaveQuotient(context);
   }
 
   /** The plan has no division of constants, and no macro. */

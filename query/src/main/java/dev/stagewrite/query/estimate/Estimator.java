@@ -1,19 +1,5 @@
 package dev.stagewrite.query.estimate;
 
-import dev.stagewrite.query.syntax.Query;
-import dev.stagewrite.query.syntax.QueryBody.Select;
-import dev.stagewrite.query.syntax.SqlExpression.Call;
-import dev.stagewrite.query.syntax.SqlExpression.Cast;
-import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
-import dev.stagewrite.query.syntax.SqlExpression.Comparison;
-import dev.stagewrite.query.syntax.SqlExpression.Literal;
-import dev.stagewrite.query.syntax.SqlExpression.Operation;
-import dev.stagewrite.query.syntax.SqlExpression;
-import dev.stagewrite.query.syntax.TableSource.TableFunction;
-import dev.stagewrite.query.syntax.TableSource.ValueRows;
-import dev.stagewrite.query.syntax.TableSource;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.Distinct;
 import dev.stagewrite.query.relation.Expression;
@@ -27,6 +13,18 @@ import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.SetOperation;
 import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.SyntaxTrees;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody.Select;
+import dev.stagewrite.query.syntax.SqlExpression;
+import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Comparison;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
+import dev.stagewrite.query.syntax.SqlExpression.Operation;
+import dev.stagewrite.query.syntax.TableSource;
+import dev.stagewrite.query.syntax.TableSource.TableFunction;
+import dev.stagewrite.query.syntax.TableSource.ValueRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -63,7 +61,16 @@ public final class Estimator {
   /** Returns the estimate of {@code operator}, which is not a scan. */
   public static Estimate estimateOperator(Operator operator, List<Estimate> inputs) {
     if (inputs.isEmpty()) {
-      double rowCount = ((OpaqueQuery) operator).query().findTree(Query.class).map(query -> query.body() instanceof Select select ? countGeneratedRows(select.from().source()) : 1).orElse(1.0);
+      double rowCount =
+          ((OpaqueQuery) operator)
+              .query()
+              .findTree(Query.class)
+              .map(
+                  query ->
+                      query.body() instanceof Select select
+                          ? countGeneratedRows(select.from().source())
+                          : 1)
+              .orElse(1.0);
       return new Estimate(rowCount, rowCount, Map.of());
     }
     Map<String, ColumnEstimate> columns = new HashMap<>();
@@ -76,7 +83,12 @@ public final class Estimator {
     if (operator instanceof Filter filter) {
       double selectivity =
           filter.conditions().stream()
-              .mapToDouble(condition -> condition.findTree(SqlExpression.class).map(tree -> estimateSelectivity(tree, total)).orElse(DEFAULT_SELECTIVITY))
+              .mapToDouble(
+                  condition ->
+                      condition
+                          .findTree(SqlExpression.class)
+                          .map(tree -> estimateSelectivity(tree, total))
+                          .orElse(DEFAULT_SELECTIVITY))
               .reduce(1, (left, right) -> left * right);
       return new Estimate(total.rowCount() * selectivity, total.unfilteredRowCount(), columns);
     } else if (operator instanceof Project project) {
@@ -132,26 +144,39 @@ public final class Estimator {
     };
   }
 
-private static double estimateSelectivity(SqlExpression condition, Estimate input) {
-if (condition instanceof Comparison comparison) {
-return switch (comparison.type()) {
-case COMPARE_EQUAL -> comparison.left().equals(comparison.right()) ? 1 : estimateEqualFraction(condition, input);
-case COMPARE_NOTEQUAL -> 1;
-default -> DEFAULT_SELECTIVITY;
-}; }
-if (!(condition instanceof Operation operation)) { return DEFAULT_SELECTIVITY; }
-return switch (operation.type()) {
-case COMPARE_IN -> Math.min(1, estimateEqualFraction(condition, input) * (operation.operands().size() - 1));
-case COMPARE_NOT_IN, OPERATOR_IS_NOT_NULL, OPERATOR_NOT -> 1;
-default -> DEFAULT_SELECTIVITY;
-};
-}
+  private static double estimateSelectivity(SqlExpression condition, Estimate input) {
+    if (condition instanceof Comparison comparison) {
+      return switch (comparison.type()) {
+        case COMPARE_EQUAL ->
+            comparison.left().equals(comparison.right())
+                ? 1
+                : estimateEqualFraction(condition, input);
+        case COMPARE_NOTEQUAL -> 1;
+        default -> DEFAULT_SELECTIVITY;
+      };
+    }
+    if (!(condition instanceof Operation operation)) {
+      return DEFAULT_SELECTIVITY;
+    }
+    return switch (operation.type()) {
+      case COMPARE_IN ->
+          Math.min(1, estimateEqualFraction(condition, input) * (operation.operands().size() - 1));
+      case COMPARE_NOT_IN, OPERATOR_IS_NOT_NULL, OPERATOR_NOT -> 1;
+      default -> DEFAULT_SELECTIVITY;
+    };
+  }
 
-private static double estimateEqualFraction(SqlExpression comparison, Estimate input) {
-// DuckDB puts the column of a comparison with constants first.
-ColumnEstimate column = SyntaxTrees.findColumn(comparison.listChildren().get(0))
-.filter(unused -> comparison.findNodes(ColumnReference.class).size() == 1).map(input::getColumn).orElse(ColumnEstimate.UNKNOWN);
-return Double.isFinite(column.distinctCount()) ? 1 / column.distinctCount() : DEFAULT_SELECTIVITY; }
+  private static double estimateEqualFraction(SqlExpression comparison, Estimate input) {
+    // DuckDB puts the column of a comparison with constants first.
+    ColumnEstimate column =
+        SyntaxTrees.findColumn(comparison.listChildren().get(0))
+            .filter(unused -> comparison.findNodes(ColumnReference.class).size() == 1)
+            .map(input::getColumn)
+            .orElse(ColumnEstimate.UNKNOWN);
+    return Double.isFinite(column.distinctCount())
+        ? 1 / column.distinctCount()
+        : DEFAULT_SELECTIVITY;
+  }
 
   private static ColumnEstimate estimateItem(Expression item, Estimate input) {
     if (item.isVolatile() || item.hasUnnest()) {
@@ -164,28 +189,43 @@ return Double.isFinite(column.distinctCount()) ? 1 / column.distinctCount() : DE
                 ColumnEstimate.UNKNOWN.withDistinctCount(
                     Math.min(
                         input.countGroups(item.getColumns()),
-                        item.findTree(SqlExpression.class).map(tree -> countPeriods(tree, input)).orElse(Double.POSITIVE_INFINITY))));
+                        item.findTree(SqlExpression.class)
+                            .map(tree -> countPeriods(tree, input))
+                            .orElse(Double.POSITIVE_INFINITY))));
   }
 
   /** Returns the number of values of a date function of one column; else infinity. */
-private static double countPeriods(SqlExpression tree, Estimate input) {
-if (tree instanceof Cast cast) { return countPeriods(cast.type().getName(), List.of(cast.operand()), input); }
-if (!(tree instanceof Call call) || call.arguments().isEmpty()) { return Double.POSITIVE_INFINITY; }
-String unit = call.hasName("date_trunc") ? call.getOperand(0).findNodes(Literal.class).stream().map(Literal::text).findFirst().orElse("") : call.getName();
-return countPeriods(unit, call.listOperands(), input);
-}
+  private static double countPeriods(SqlExpression tree, Estimate input) {
+    if (tree instanceof Cast cast) {
+      return countPeriods(cast.type().getName(), List.of(cast.operand()), input);
+    }
+    if (!(tree instanceof Call call) || call.arguments().isEmpty()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    String unit =
+        call.hasName("date_trunc")
+            ? call.getOperand(0).findNodes(Literal.class).stream()
+                .map(Literal::text)
+                .findFirst()
+                .orElse("")
+            : call.getName();
+    return countPeriods(unit, call.listOperands(), input);
+  }
 
-private static double countPeriods(String unit, List<SqlExpression> arguments, Estimate input) {
-Double unitSeconds = UNIT_SECONDS.get(unit.toLowerCase(Locale.ROOT));
-SqlExpression operand = arguments.get(arguments.size() - 1);
-Optional<String> column = SyntaxTrees.findColumn(operand);
-if (column.isPresent() && unitSeconds != null) {
-return ColumnEstimate.measureSpan(input.getColumn(column.get()).range()) / unitSeconds + 2;
-}
-return arguments.size() == 1 ? countPeriods(operand, input) : Double.POSITIVE_INFINITY; }
+  private static double countPeriods(String unit, List<SqlExpression> arguments, Estimate input) {
+    Double unitSeconds = UNIT_SECONDS.get(unit.toLowerCase(Locale.ROOT));
+    SqlExpression operand = arguments.get(arguments.size() - 1);
+    Optional<String> column = SyntaxTrees.findColumn(operand);
+    if (column.isPresent() && unitSeconds != null) {
+      return ColumnEstimate.measureSpan(input.getColumn(column.get()).range()) / unitSeconds + 2;
+    }
+    return arguments.size() == 1 ? countPeriods(operand, input) : Double.POSITIVE_INFINITY;
+  }
 
   private static double countGeneratedRows(TableSource source) {
-if (!(source instanceof TableFunction function && function.call() instanceof Call call)) { return source instanceof ValueRows values ? values.rows().size() : 1; }
+    if (!(source instanceof TableFunction function && function.call() instanceof Call call)) {
+      return source instanceof ValueRows values ? values.rows().size() : 1;
+    }
     double[] bounds =
         call.listOperands().stream()
             .flatMapToLong(argument -> SyntaxTrees.findInteger(argument).stream())

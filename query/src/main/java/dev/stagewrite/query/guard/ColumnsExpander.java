@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -37,9 +38,11 @@ public final class ColumnsExpander {
 
   private final AnalysisContext context;
   private final QueryEditor editor;
+  private final Predicate<SqlExpression> needsExpansion;
   private final Set<SqlExpression> guardedNodes;
 
-  private ColumnsExpander(AnalysisContext context) {
+  private ColumnsExpander(AnalysisContext context, Predicate<SqlExpression> needsExpansion) {
+    this.needsExpansion = needsExpansion;
     this.context = context;
     editor = new QueryEditor(context);
     guardedNodes =
@@ -53,11 +56,13 @@ public final class ColumnsExpander {
             .keySet();
   }
 
-  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+  /** An expression that satisfies {@code needsExpansion} is expanded whatever its types are. */
+  public static AnalysisContext rewriteQuery(
+      AnalysisContext context, Predicate<SqlExpression> needsExpansion) {
     if (!context.hasNode(Star.class, Star::isColumns)) {
       return context;
     }
-    ColumnsExpander expander = new ColumnsExpander(context);
+    ColumnsExpander expander = new ColumnsExpander(context, needsExpansion);
     return expander.editor.rewriteNodes(SqlNode.class, expander::expandClauses);
   }
 
@@ -97,13 +102,18 @@ public final class ColumnsExpander {
   }
 
   private List<Item> expandItem(SqlNode original, Item item) {
-    if (original.findOwnNodes(SqlExpression.class).stream()
-        .noneMatch(node -> guardedNodes.contains(node) && !listStars(node).isEmpty())) {
+    boolean isRequired =
+        original.findOwnNodes(SqlExpression.class).stream()
+            .anyMatch(node -> !listStars(node).isEmpty() && needsExpansion.test(node));
+    if (!isRequired
+        && original.findOwnNodes(SqlExpression.class).stream()
+            .noneMatch(node -> guardedNodes.contains(node) && !listStars(node).isEmpty())) {
       return List.of(item);
     }
     Star star = listStars(original).get(0);
     List<BoundType.Field> columns = bindColumns(star);
-    if (columns.stream().map(BoundType.Field::type).distinct().count() == 1
+    if (!isRequired
+        && columns.stream().map(BoundType.Field::type).distinct().count() == 1
         && !(item.alias().isEmpty()
             && star.replacements().stream().anyMatch(ColumnsExpander::isComputed))) {
       return List.of(item);

@@ -64,7 +64,11 @@ public final class RewritePipeline {
           new RewriteRule("nanosecond_overloads", NanosecondOverloads::rewriteQuery),
           VALID_QUERY,
           new RewriteRule("array_orders", QueryGuards::rewriteArrayOrders),
-          new RewriteRule("columns_expansion", ColumnsExpander::rewriteQuery),
+          new RewriteRule(
+              "columns_expansion",
+              context ->
+                  ColumnsExpander.rewriteQuery(
+                      context, node -> ExactArithmeticRule.needsExpansion(context, node))),
           ofCheck("query_refusals", QueryRefusals::checkQuery),
           ofCheck("plan_refusals", PlanRefusals::checkQuery),
           ofCheck("rare_type_refusals", RareTypeRefusals::checkQuery),

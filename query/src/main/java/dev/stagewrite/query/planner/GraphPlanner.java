@@ -1,6 +1,5 @@
 package dev.stagewrite.query.planner;
 
-import dev.stagewrite.query.syntax.Modifier.OrderBy;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ByteSizes;
@@ -27,6 +26,7 @@ import dev.stagewrite.query.relation.Relation;
 import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.UnsupportedPlanException;
 import dev.stagewrite.query.relation.Window;
+import dev.stagewrite.query.syntax.Modifier.OrderBy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -121,10 +121,7 @@ final class GraphPlanner {
    * A relation also keeps the order of a subquery, which the user did not ask the files to have.
    */
   private boolean hasFinalOrder(String sql) {
-    return context
-        .factory()
-        .parseQuery(sql)
-        .findModifier(OrderBy.class).isPresent();
+    return context.factory().parseQuery(sql).findModifier(OrderBy.class).isPresent();
   }
 
   private Relation normalizeQuery(QueryNormalizer normalizer, String sql) {

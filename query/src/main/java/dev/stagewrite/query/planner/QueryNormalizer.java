@@ -2,10 +2,8 @@ package dev.stagewrite.query.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.query.analysis.PlanJson;
-import dev.stagewrite.query.engine.CteInliningGuard;
 import dev.stagewrite.query.analysis.FunctionCatalog;
+import dev.stagewrite.query.engine.CteInliningGuard;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Optimizers;
 import dev.stagewrite.query.engine.Sql;

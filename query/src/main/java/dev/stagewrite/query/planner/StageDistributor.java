@@ -10,7 +10,6 @@ import dev.stagewrite.query.predicate.PredicateExtractor;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.ColumnPruner;
 import dev.stagewrite.query.relation.Distinct;
-import dev.stagewrite.query.relation.Expression;
 import dev.stagewrite.query.relation.ExpressionFactory;
 import dev.stagewrite.query.relation.Filter;
 import dev.stagewrite.query.relation.Join;
@@ -305,6 +304,12 @@ final class StageDistributor {
         && window.calls().values().stream()
             .map(WindowCall::find)
             .allMatch(
-                found -> found.filter(rank -> SelectStatement.isFramedRowNumber(rank.call()) && rank.over().orderKeys().isEmpty()).isPresent());
+                found ->
+                    found
+                        .filter(
+                            rank ->
+                                SelectStatement.isFramedRowNumber(rank.call())
+                                    && rank.over().orderKeys().isEmpty())
+                        .isPresent());
   }
 }

@@ -2,7 +2,6 @@ package dev.stagewrite.query.predicate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.Sql;
@@ -16,12 +15,10 @@ import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.query.syntax.SqlExpression.Comparison;
 import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import dev.stagewrite.query.syntax.SqlExpression.Operation;
-import dev.stagewrite.query.syntax.SyntaxReader;
 import dev.stagewrite.query.type.SqlType;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,13 +69,6 @@ public final class PredicateExtractor {
         .stream()
         .map(RowPredicate::toFilter)
         .toList();
-  }
-
-  /** Returns the filters for serialized {@code conditions}. */
-  public static List<InputFilter> extractFilters(
-      Engine engine, Collection<JsonNode> conditions, List<Column> columns) {
-    return extractFilters(
-        engine, conditions.stream().map(SyntaxReader::readExpression).toList(), columns);
   }
 
   private RowPredicate toPredicate(SqlExpression node) {

@@ -57,6 +57,10 @@ public record SortKey(String column, boolean isDescending, boolean isNullsFirst)
     return column + (isDescending ? " DESC" : "") + (isNullsFirst ? " NULLS FIRST" : " NULLS LAST");
   }
 
-/** Returns the argument of {@code create_sort_key} that follows the value of {@code key}. */
-public static String formatModifiers(OrderKey key) { return "'" + (key.isDescending() ? "DESC" : "ASC") + (key.nullOrder() == OrderKey.NullOrder.NULLS_FIRST ? " NULLS FIRST'" : " NULLS LAST'"); }
+  /** Returns the argument of {@code create_sort_key} that follows the value of {@code key}. */
+  public static String formatModifiers(OrderKey key) {
+    return "'"
+        + (key.isDescending() ? "DESC" : "ASC")
+        + (key.nullOrder() == OrderKey.NullOrder.NULLS_FIRST ? " NULLS FIRST'" : " NULLS LAST'");
+  }
 }

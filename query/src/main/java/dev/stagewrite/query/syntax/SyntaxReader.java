@@ -59,11 +59,6 @@ public final class SyntaxReader {
         });
   }
 
-  /** Converts one serialized expression, without its alias. */
-  public static SqlExpression readExpression(JsonNode expression) {
-    return JsonObject.convertObject(expression, new SyntaxReader()::readOperand);
-  }
-
   private Query readStatement(JsonObject node) {
     node.skipKeys("named_param_map");
     return node.readObject("node", this::readQuery);
