@@ -12,6 +12,7 @@ import dev.stagewrite.query.syntax.SqlNode;
 import dev.stagewrite.query.syntax.SqlParser;
 import dev.stagewrite.query.syntax.SyntaxPrinter;
 import dev.stagewrite.query.syntax.TextSpan;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,7 @@ public final class AnalysisContext {
   private final Engine engine;
   private final String sql;
   private final Map<String, List<Column>> inputs;
+  private final Map<Class<?>, List<SqlNode>> nodesByType = new HashMap<>();
   private @Nullable ParsedQuery parsedQuery;
   private @Nullable List<SqlNode> nodes;
   private @Nullable BoundPlan plan;
@@ -107,7 +109,12 @@ public final class AnalysisContext {
     if (nodes == null) {
       nodes = getQuery().listNodes();
     }
-    return nodes.stream().filter(type::isInstance).map(type::cast).toList();
+    List<SqlNode> allNodes = nodes;
+    return nodesByType
+        .computeIfAbsent(type, unused -> allNodes.stream().filter(type::isInstance).toList())
+        .stream()
+        .map(type::cast)
+        .toList();
   }
 
   public <T extends SqlNode> boolean hasNode(Class<T> type, Predicate<? super T> filter) {

@@ -6,6 +6,7 @@ import dev.stagewrite.query.syntax.Query;
 import dev.stagewrite.query.syntax.QueryBody.Compound;
 import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.Call;
+import dev.stagewrite.query.syntax.SqlExpression.Cast;
 import dev.stagewrite.query.syntax.SqlExpression.Lambda;
 import dev.stagewrite.query.syntax.TextSpan;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class BoundForms {
   private final Map<TextSpan, List<BoundExpression>> formsBySpan = new HashMap<>();
   private final Map<Object, Map<SqlExpression, List<Occurrence>>> occurrencesByKind =
       new HashMap<>();
+  private final Map<Map.Entry<SqlExpression, List<String>>, Boolean> exclusions = new HashMap<>();
   private final IdentityHashMap<SqlExpression, Integer> scopeIndexes = new IdentityHashMap<>();
 
   /** An expression, and the index of the innermost query that contains it. */
@@ -82,6 +84,12 @@ public final class BoundForms {
    * on it keeps a select item equal to its GROUP BY key.
    */
   public boolean excludesTypes(SqlExpression expression, String... typeIds) {
+    return exclusions.computeIfAbsent(
+        Map.entry(Expressions.normalizeNames(expression), List.of(typeIds)),
+        unused -> checkOccurrences(expression, typeIds));
+  }
+
+  private boolean checkOccurrences(SqlExpression expression, String... typeIds) {
     List<SqlExpression> copies =
         listOccurrences(expression).stream().map(Occurrence::expression).toList();
     Set<SqlExpression> lambdaParts =
@@ -96,8 +104,24 @@ public final class BoundForms {
   }
 
   private boolean hasLocatedCopy(SqlExpression expression) {
-    return !listForms(expression).isEmpty()
-        || listCopies(expression).stream().anyMatch(copy -> !listForms(copy).isEmpty());
+    return isLocated(expression) || listCopies(expression).stream().anyMatch(this::isLocated);
+  }
+
+  /**
+   * Returns whether the plan computes {@code expression} at its location. A folded constant, or an
+   * implicit cast of a group's key, has that location too, but not the types of the operands.
+   */
+  private boolean isLocated(SqlExpression expression) {
+    return listForms(expression).stream()
+        .anyMatch(
+            bound ->
+                expression instanceof Cast cast
+                    ? bound.isCast()
+                        && bound
+                            .type()
+                            .hasId(
+                                cast.type().getName().replace("TIMESTAMPTZ", BoundType.TIMESTAMPTZ))
+                    : !bound.isCast() && !bound.isConstant());
   }
 
   /** Returns {@code expression} and the same expressions in its innermost query. */

@@ -8,7 +8,6 @@ import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.Call;
 import dev.stagewrite.query.syntax.SqlExpression.Cast;
 import dev.stagewrite.query.syntax.SqlExpression.Literal;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,100 +42,108 @@ public final class CalendarGuards {
   private static final String DIFFERENCE_TEMPLATE =
       "invoke(lambda stagewrite_start, stagewrite_end: %s, CASE WHEN true THEN $2 ELSE $3 END, CASE WHEN true THEN $3 ELSE $2 END)";
 
-  private CalendarGuards() {}
+  private final AnalysisContext context;
+  private final QueryEditor editor;
+  private final Set<SqlExpression> hiddenNodes;
 
-  private static boolean mayUseTimeZone(AnalysisContext context, SqlExpression expression) {
+  private CalendarGuards(AnalysisContext context) {
+    this.context = context;
+    editor = new QueryEditor(context);
+    hiddenNodes = findHiddenNodes(context);
+  }
+
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    CalendarGuards guards = new CalendarGuards(context);
+    return guards.editor.rewriteNodes(SqlExpression.class, guards::rewriteExpression);
+  }
+
+  private SqlExpression rewriteExpression(SqlExpression original, SqlExpression node) {
+    if (node instanceof Call call
+        && call.isCall("date_trunc", "datetrunc")
+        && call.arguments().size() == 2) {
+      return rewriteTruncation(original, call);
+    }
+    if (node instanceof Call call
+        && call.isCall("date_diff", "datediff")
+        && call.arguments().size() == 3) {
+      return rewriteDifference(original, call);
+    }
+    // A filter on a cast to DATE becomes a range of 24 hours on the column, but a day can have 25.
+    boolean isDateCast = node instanceof Cast cast && cast.type().getName().equals("DATE");
+    return (isDateCast
+            && !hiddenNodes.contains(original)
+            && Expressions.readsColumn(node)
+            && mayUseTimeZone(original))
+        ? hideFromOptimizer(node)
+        : node;
+  }
+
+  private boolean mayUseTimeZone(SqlExpression expression) {
     return !context.getEngine().isUtc()
         && !context
             .getBoundForms()
             .excludesTypes(expression, BoundType.TIMESTAMPTZ, "TIMESTAMPTZ_NS");
   }
 
-  public static AnalysisContext rewriteTruncations(AnalysisContext context) {
-    QueryEditor editor = new QueryEditor(context);
-    return editor.rewriteNodes(
-        Call.class,
-        (original, call) -> {
-          if (!call.isCall("date_trunc", "datetrunc") || call.arguments().size() != 2) {
-            return call;
-          }
-          SqlExpression part = call.getOperand(0);
-          if (mayMatchPart(part, HOUR_PARTS, MINUTE_PARTS) && mayUseTimeZone(context, original)) {
-            Map<String, String> templates =
-                Map.of(
-                    HOUR_PARTS,
-                    TRUNCATION_TEMPLATE.formatted(" + minute($2) * 60000000"),
-                    MINUTE_PARTS,
-                    TRUNCATION_TEMPLATE.formatted(""));
-            return editor.createLet(
-                formatChoice(part, templates, "date_trunc($1, $2)"), part, call.getOperand(1));
-          }
-          // A filter on a truncated DATE becomes an empty range. The cast changes only DATE.
-          return (mayMatchPart(part, HOUR_PARTS, MINUTE_PARTS, SECOND_PARTS)
-                  && !context.getBoundForms().excludesTypes(original, "DATE"))
-              ? editor.createLet(
-                  "date_trunc($1, cast_to_type($2, date_trunc($1, $2)))", part, call.getOperand(1))
-              : call;
-        });
+  private SqlExpression rewriteTruncation(SqlExpression original, Call call) {
+    SqlExpression part = call.getOperand(0);
+    if (mayMatchPart(part, HOUR_PARTS, MINUTE_PARTS) && mayUseTimeZone(original)) {
+      Map<String, String> templates =
+          Map.of(
+              HOUR_PARTS,
+              TRUNCATION_TEMPLATE.formatted(" + minute($2) * 60000000"),
+              MINUTE_PARTS,
+              TRUNCATION_TEMPLATE.formatted(""));
+      return editor.createLet(
+          formatChoice(part, templates, "date_trunc($1, $2)"), part, call.getOperand(1));
+    }
+    // A filter on a truncated DATE becomes an empty range. The cast changes only DATE.
+    return (mayMatchPart(part, HOUR_PARTS, MINUTE_PARTS, SECOND_PARTS)
+            && !context.getBoundForms().excludesTypes(original, "DATE"))
+        ? editor.createLet(
+            "date_trunc($1, cast_to_type($2, date_trunc($1, $2)))", part, call.getOperand(1))
+        : call;
   }
 
   /**
    * DuckDB truncates both arguments, which fails in a repeated hour and at a skipped midnight. It
    * rounds the number of a quarter before the year 1 toward zero.
    */
-  public static AnalysisContext rewriteDifferences(AnalysisContext context) {
-    QueryEditor editor = new QueryEditor(context);
-    return editor.rewriteNodes(
-        Call.class,
-        (original, call) -> {
-          if (!call.isCall("date_diff", "datediff") || call.arguments().size() != 3) {
-            return call;
-          }
-          Map<String, String> templates = new TreeMap<>();
-          templates.put(
-              QUARTER_PARTS,
-              "date_diff('year', $2::DATE, $3::DATE) * 4 + quarter($3::DATE) - quarter($2::DATE)");
-          if (mayUseTimeZone(context, original)) {
-            templates.put(
-                HOUR_PARTS,
-                "(%s - %s) // 3600"
-                    .formatted(HOUR_START.replace("?", "$3"), HOUR_START.replace("?", "$2")));
-            templates.put(DATE_PARTS, "date_diff($1, $2::DATE, $3::DATE)");
-          }
-          SqlExpression part = call.getOperand(0);
-          if (!mayMatchPart(part, templates.keySet().toArray(String[]::new))) {
-            return call;
-          }
-          String body =
-              formatChoice(part, templates, "date_diff($1, $2, $3)")
-                  .replace("$2", "stagewrite_start")
-                  .replace("$3", "stagewrite_end");
-          return editor.createLet(
-              DIFFERENCE_TEMPLATE.formatted(body), part, call.getOperand(1), call.getOperand(2));
-        });
+  private SqlExpression rewriteDifference(SqlExpression original, Call call) {
+    Map<String, String> templates = new TreeMap<>();
+    templates.put(
+        QUARTER_PARTS,
+        "date_diff('year', $2::DATE, $3::DATE) * 4 + quarter($3::DATE) - quarter($2::DATE)");
+    if (mayUseTimeZone(original)) {
+      templates.put(
+          HOUR_PARTS,
+          "(%s - %s) // 3600"
+              .formatted(HOUR_START.replace("?", "$3"), HOUR_START.replace("?", "$2")));
+      templates.put(DATE_PARTS, "date_diff($1, $2::DATE, $3::DATE)");
+    }
+    SqlExpression part = call.getOperand(0);
+    if (!mayMatchPart(part, templates.keySet().toArray(String[]::new))) {
+      return call;
+    }
+    String body =
+        formatChoice(part, templates, "date_diff($1, $2, $3)")
+            .replace("$2", "stagewrite_start")
+            .replace("$3", "stagewrite_end");
+    return editor.createLet(
+        DIFFERENCE_TEMPLATE.formatted(body), part, call.getOperand(1), call.getOperand(2));
   }
 
-  /**
-   * A filter on a cast to DATE becomes a range of 24 hours on the column, but a day can have 25.
-   */
-  public static AnalysisContext rewriteDateCasts(AnalysisContext context) {
-    return hideFromOptimizer(
-        context,
-        context.findNodes(Cast.class).stream()
-            .filter(cast -> cast.type().getName().equals("DATE") && Expressions.readsColumn(cast))
-            .filter(cast -> mayUseTimeZone(context, cast))
-            .toList());
+  /** Wraps {@code node} in {@code least}, through which no comparison is simplified. */
+  static Call hideFromOptimizer(SqlExpression node) {
+    return new Call("least", List.of(node));
   }
 
-  /** Wraps each of {@code targets} in {@code least}, through which no comparison is simplified. */
-  static AnalysisContext hideFromOptimizer(
-      AnalysisContext context, Collection<? extends SqlExpression> targets) {
-    Set<SqlExpression> unwrapped = Expressions.toIdentitySet(targets.stream());
-    context.findNodes(Call.class).stream()
-        .filter(CalendarGuards::isIdentityCall)
-        .forEach(call -> unwrapped.remove(call.getOperand(0)));
-    return new QueryEditor(context)
-        .rewriteTargets(SqlExpression.class, unwrapped, node -> new Call("least", List.of(node)));
+  /** Returns the instances that are already wrapped as by {@link #hideFromOptimizer}. */
+  static Set<SqlExpression> findHiddenNodes(AnalysisContext context) {
+    return Expressions.toIdentitySet(
+        context.findNodes(Call.class).stream()
+            .filter(CalendarGuards::isIdentityCall)
+            .map(call -> call.getOperand(0)));
   }
 
   static boolean isIdentityCall(Call call) {

@@ -44,7 +44,8 @@ public final class NanosecondGuard {
   private NanosecondGuard() {}
 
   public static AnalysisContext rewriteQuery(AnalysisContext context) {
-    if (!hasNanosecondColumn(context.getInputs())) {
+    if (!hasNanosecondColumn(context.getInputs())
+        || !context.getPlan().hasExpression(bound -> bound.type().containsType(NANOSECOND_TYPES))) {
       return context;
     }
     BoundForms forms = context.getBoundForms();

@@ -128,11 +128,13 @@ public final class TypedGuards {
    * constant. It ignores that TRY_CAST can be NULL, and that a UHUGEINT can exceed a HUGEINT.
    */
   public static AnalysisContext rewriteInvertedOperands(AnalysisContext context) {
-    return CalendarGuards.hideFromOptimizer(
-        context,
+    Set<SqlExpression> hiddenNodes = CalendarGuards.findHiddenNodes(context);
+    List<SqlExpression> targets =
         context.getBoundForms().matchExpressions(TypedGuards::isInvertedWrongly).keySet().stream()
-            .filter(node -> !(node instanceof ColumnReference))
-            .toList());
+            .filter(node -> !(node instanceof ColumnReference) && !hiddenNodes.contains(node))
+            .toList();
+    return new QueryEditor(context)
+        .rewriteTargets(SqlExpression.class, targets, CalendarGuards::hideFromOptimizer);
   }
 
   private static boolean isInvertedWrongly(BoundExpression bound) {

@@ -88,9 +88,7 @@ public final class RewritePipeline {
           new RewriteRule("inverted_operands", TypedGuards::rewriteInvertedOperands),
           new RewriteRule("rare_functions", FunctionGuards::rewriteQuery),
           new RewriteRule("nanosecond_operands", NanosecondGuard::rewriteQuery),
-          new RewriteRule("date_casts", CalendarGuards::rewriteDateCasts),
-          new RewriteRule("date_differences", CalendarGuards::rewriteDifferences),
-          new RewriteRule("date_truncations", CalendarGuards::rewriteTruncations),
+          new RewriteRule("date_functions", CalendarGuards::rewriteQuery),
           new RewriteRule("range_frames", RangeFrameGuard::rewriteQuery),
           new RewriteRule("map_literals", MapLiterals::rewriteQuery),
           new RewriteRule("random_conditions", QueryGuards::rewriteRandomCalls),
@@ -108,15 +106,7 @@ public final class RewritePipeline {
   private RewritePipeline() {}
 
   public static AnalysisContext rewriteQuery(AnalysisContext context) {
-    return applyRules(RULES, context);
-  }
-
-  private static AnalysisContext applyRules(List<RewriteRule> rules, AnalysisContext context) {
-    AnalysisContext result = context;
-    for (RewriteRule rule : rules) {
-      result = rule.rewriteQuery(result);
-    }
-    return result;
+    return RewriteRule.applyRules(RULES, context);
   }
 
   /** Rewrites and binds {@code statement} over empty tables, which stay in {@code engine}. */
@@ -152,7 +142,7 @@ public final class RewritePipeline {
             engine,
             sql,
             columns.isEmpty() ? Map.of() : Map.of("t", columns),
-            context -> applyRules(rules, context));
+            context -> RewriteRule.applyRules(rules, context));
     return result.getSql().equals(sql)
         ? condition
         : "("

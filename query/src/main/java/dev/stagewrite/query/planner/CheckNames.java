@@ -20,9 +20,10 @@ public final class CheckNames {
   /** Returns one spelling of each name that {@code sql} reads as a table. */
   public static Set<String> listTableNames(Engine engine, String sql) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    SqlParser.parseQuery(engine, sql)
-        .findNodes(NamedTable.class)
-        .forEach(table -> names.add(table.getName()));
+    names.addAll(
+        SqlParser.parseQuery(engine, sql).listExternalTables().stream()
+            .map(NamedTable::getName)
+            .toList());
     return names;
   }
 

@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.AnalysisContext;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -37,13 +38,32 @@ public record RewriteRule(
 
   /** Applies the rule, and fails if it changed the result columns of a valid query. */
   public AnalysisContext rewriteQuery(AnalysisContext context) {
-    AnalysisContext result = rewriter.apply(context);
-    if (result.getSql().equals(context.getSql())) {
-      return context;
+    return applyRules(List.of(this), context);
+  }
+
+  /**
+   * Applies {@code rules} in order, and fails if one changed the result columns of a valid query.
+   */
+  public static AnalysisContext applyRules(List<RewriteRule> rules, AnalysisContext context) {
+    List<AnalysisContext> versions = new ArrayList<>(List.of(context));
+    AnalysisContext result = context;
+    for (RewriteRule rule : rules) {
+      result = rule.rewriter.apply(result);
+      versions.add(result);
     }
-    List<Column> expectedColumns = context.getColumns();
+    // Each description binds the query, so the versions in between get one only after a change.
+    if (!result.getSql().equals(context.getSql())
+        && (result.getColumns().isEmpty() || !result.getColumns().equals(context.getColumns()))) {
+      for (int index = 0; index < rules.size(); index++) {
+        rules.get(index).checkColumns(versions.get(index).getColumns(), versions.get(index + 1));
+      }
+    }
+    return result;
+  }
+
+  private void checkColumns(List<Column> expectedColumns, AnalysisContext result) {
     if (expectedColumns.isEmpty() || keepsColumns(expectedColumns, result.getColumns())) {
-      return result;
+      return;
     }
     throw StagewriteException.ofInvalidInput(
         "Unsupported SQL: after the rewrite rule '%s' (see docs/engine.md), the query %s",

@@ -1,6 +1,8 @@
 package dev.stagewrite.query.syntax;
 
 import dev.stagewrite.query.syntax.Modifier.Limit;
+import dev.stagewrite.query.syntax.TableSource.NamedTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -38,6 +40,25 @@ public record Query(List<Cte> ctes, QueryBody body, List<Modifier> modifiers) im
         .flatMap(modifier -> modifier.listChildren().stream())
         .map(SqlExpression.class::cast)
         .toList();
+  }
+
+  /** Returns the table references, at any depth, except those to an earlier CTE of this query. */
+  public List<NamedTable> listExternalTables() {
+    Query main = withCtes(List.of());
+    List<NamedTable> tables = new ArrayList<>(main.findOwnNodes(NamedTable.class));
+    main.findOwnNodes(SqlNode.class).stream()
+        .flatMap(node -> node.listChildren().stream())
+        .filter(Query.class::isInstance)
+        .forEach(subquery -> tables.addAll(((Query) subquery).listExternalTables()));
+    // A CTE is visible in the main query and in later CTEs.
+    for (int index = ctes.size() - 1; index >= 0; index--) {
+      Cte cte = ctes.get(index);
+
+      tables.removeIf(
+          table -> table.path().size() == 1 && table.getName().equalsIgnoreCase(cte.name()));
+      tables.addAll(cte.query().listExternalTables());
+    }
+    return tables;
   }
 
   @Override

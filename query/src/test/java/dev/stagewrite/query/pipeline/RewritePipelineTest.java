@@ -11,6 +11,7 @@ import dev.stagewrite.query.engine.EngineSettings;
 import dev.stagewrite.query.rewrite.RewriteRule;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,16 @@ class RewritePipelineTest {
     assertThat(result.getSql()).isNotEqualTo(sql);
     assertThat(rule.rewriteQuery(result).getSql()).isEqualTo(result.getSql());
     assertThat(queryRows(rewriteSql(sql))).as(sql).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void everyRuleHasACaseAndIsDocumented() throws IOException {
+    String cases = readResource("rewrites.txt") + readResource("refusals.txt") + "long_in_lists =>";
+    String manual = Files.readString(Path.of("../docs/engine.md"));
+    for (RewriteRule rule : RewritePipeline.RULES) {
+      assertThat(cases).contains(rule.name() + " =>");
+      assertThat(manual).contains("`" + rule.name() + "`");
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.engine.JsonObject;
 import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.query.syntax.TableSource.NamedTable;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SyntaxReaderTest {
   private static Engine engine;
@@ -64,6 +66,21 @@ class SyntaxReaderTest {
               assertThatThrownBy(() -> SyntaxReader.readStatements(renamed), "key %s", key)
                   .isInstanceOf(StagewriteException.class);
             });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          WITH a AS (FROM x), b AS (FROM A, c), c AS (FROM b) FROM c, main.b WHERE EXISTS (FROM a, y) => b c x y
+          WITH a AS (FROM a) FROM a => a
+          FROM (WITH a AS (SELECT 1) FROM a), a => a
+          """)
+  void listsTablesThatAreNotCtes(String sql, String expectedNames) {
+    assertThat(SqlParser.parseQuery(engine, sql).listExternalTables())
+        .map(NamedTable::getName)
+        .containsExactlyInAnyOrder(expectedNames.split(" "));
   }
 
   @Test
