@@ -313,3 +313,12 @@ def test_publishes_input_that_was_replaced_after_staging(
     monkeypatch.setattr(client, "run_job", replace_input_after_staging)
     publish_query(client, create_csv_query(table, mode, file, 10))
     assert cluster.read_rows(table) == [[200]]
+
+
+def test_refuses_committed_append_whose_file_was_refilled(client, table, tmp_path):
+    file = tmp_path / "rates.csv"
+    publish_query(client, create_csv_query(table, "append", file, "1\n" * 2500 + "1"))
+    query = create_csv_query(table, "append", file, "2\n" * 2500 + "2")
+    with pytest.raises(stagewrite.InvalidInputError, match=r"rates\.csv.*job_id must"):
+        publish_query(client, query)
+    assert list_row_counts(client, table) == [2501]
