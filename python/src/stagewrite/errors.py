@@ -68,6 +68,13 @@ class VerificationMismatchError(StagewriteError):
     is_retryable = False
 
 
+class ResultNotDeterminedError(StagewriteError):
+    """A rerun gave other rows than the job, and the query allows several results."""
+
+    code = "RESULT_NOT_DETERMINED"
+    is_retryable = False
+
+
 class DataError(StagewriteError):
     """A batch read a value or a file that the query cannot process."""
 
