@@ -100,6 +100,7 @@ class CheckJobsTest {
       assertThat(inspection.readState().state().status()).isEqualTo(JobState.Status.OPEN);
 
       Coordinator second = cluster.startCoordinator();
+      waitUntil(second::isActive);
 
       assertThat(second.followJob(JobSubmission.of(request).toKey(), progress -> {}).phase())
           .isEqualTo(JobProgress.Phase.COMMITTED);

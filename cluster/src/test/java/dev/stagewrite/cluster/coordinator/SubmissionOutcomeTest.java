@@ -455,6 +455,7 @@ class SubmissionOutcomeTest {
     coordinator.close();
     Coordinator successor = cluster.startCoordinator();
     waitUntil(successor::isActive);
+    cluster.startWorker(1);
     assertThat(successor.awaitSubmission(submission.toSubmissionKey()).phase())
         .isEqualTo(JobProgress.Phase.FAILED);
     assertThatThrownBy(cluster.startJob(submission.toResumeOnly())::join)
