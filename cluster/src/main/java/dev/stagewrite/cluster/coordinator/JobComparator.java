@@ -9,7 +9,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.source.InputInventory;
+import dev.stagewrite.query.source.InputChanges;
 
 /** Lets a scheduler tell a repetition of a job from a new write. It writes nothing. */
 final class JobComparator {
@@ -35,7 +35,7 @@ final class JobComparator {
 
   private static boolean hasSameInputs(Table table, QueryRequest request, JobState state) {
     try {
-      return InputInventory.checkInputs(Job.load(table, request.jobId(), state), request.inputs())
+      return InputChanges.checkOpenJob(Job.load(table, request.jobId(), state), request.inputs())
           .isEmpty();
     } catch (StagewriteException e) {
       if (e.getCode().isRetryable()) {

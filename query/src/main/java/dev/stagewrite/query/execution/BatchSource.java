@@ -7,6 +7,9 @@ interface BatchSource extends AutoCloseable {
   /** Adds this source's view to {@code query}, and runs {@code statements} while it can be read. */
   void runWithView(BatchQuery query, Runnable statements);
 
+  /** As {@link FetchedInput#deferTextValidation}. */
+  default void deferTextValidation() {}
+
   /** Returns the number of fetched rows, or 0 if it is unknown. */
   long countRows();
 

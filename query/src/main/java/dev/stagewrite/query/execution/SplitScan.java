@@ -77,7 +77,7 @@ final class SplitScan implements BatchSource {
    */
   ScanReader chooseReader(Supplier<Set<String>> otherLabels) {
     ScanRequest scan = ScanRequest.findScan(files, listKeyFilters()).orElse(null);
-    if (scan == null) {
+    if (scan == null || files.defersTextValidation()) {
       return ScanReader.DUCKDB;
     }
     scan.file().skipColumns(skippedColumns);
@@ -155,6 +155,12 @@ final class SplitScan implements BatchSource {
   @Override
   public StagewriteException explainFailure(StagewriteException failure) {
     return files.explainFailure(failure);
+  }
+
+  @Override
+  public void deferTextValidation() {
+    files.deferTextValidation();
+    scanRequest = null;
   }
 
   @Override

@@ -90,6 +90,11 @@ final class WholeScan implements BatchSource {
   }
 
   @Override
+  public void deferTextValidation() {
+    files.deferTextValidation();
+  }
+
+  @Override
   public long countRows() {
     return InputViews.countRows(files);
   }

@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /** Local copies of an input's files. Several engines may read them at once, until it is closed. */
 public final class FetchedInput implements AutoCloseable {
@@ -38,6 +39,9 @@ public final class FetchedInput implements AutoCloseable {
   private static final Pattern UNCONVERTED_NUMBER_PATTERN =
       Pattern.compile("Conversion Error: [^\n]*? value \"?(-?[0-9][-+.e0-9]*)\"? (?:to|can't) ");
 
+  /** The errors of both readers. */
+  private static final Pattern INVALID_TEXT_PATTERN = Pattern.compile("is not valid UTF-?8");
+
   private final InputFetcher fetcher;
   private final PinnedInput input;
   private final Set<String> columnNames;
@@ -45,6 +49,9 @@ public final class FetchedInput implements AutoCloseable {
   private final List<LocalFile> localFiles = new ArrayList<>();
   private final List<ScratchFile> files = new ArrayList<>();
   private volatile boolean isClosed;
+
+  /** The copy that replaces this one after {@link #deferTextValidation}. */
+  private volatile @Nullable FetchedInput unvalidatedCopy;
 
   /**
    * A local file that holds adjacent rows of an input.
@@ -119,6 +126,10 @@ public final class FetchedInput implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("Input '" + input.name() + "' is closed");
     }
+    FetchedInput copy = unvalidatedCopy;
+    if (copy != null) {
+      return copy.getSelectSql();
+    }
     if (localFiles.isEmpty()) {
       return formatSelect(column -> "NULL::" + column.type()) + " WHERE false";
     }
@@ -171,6 +182,25 @@ public final class FetchedInput implements AutoCloseable {
    */
   public void attachView(Engine engine) {
     engine.execute(Sql.formatView(input.name(), getSelectSql()));
+  }
+
+  /** Returns whether a reader failed on text that is not UTF-8, which a filter may exclude. */
+  public static boolean isInvalidTextFailure(StagewriteException failure) {
+    return INVALID_TEXT_PATTERN.matcher(String.valueOf(failure.getMessage())).find();
+  }
+
+  /**
+   * Makes {@link #getSelectSql} validate text after the query's filters. The readers validate whole
+   * pages, which is faster, so this fetches the input again.
+   */
+  public synchronized void deferTextValidation() {
+    if (unvalidatedCopy == null && !isClosed && input.textFormat() == null) {
+      unvalidatedCopy = fetcher.fetchUnvalidatedText(input, columnNames);
+    }
+  }
+
+  public boolean defersTextValidation() {
+    return unvalidatedCopy != null;
   }
 
   /** Returns whether a query failed because it read a column that was not fetched. */
@@ -288,6 +318,9 @@ public final class FetchedInput implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    if (unvalidatedCopy != null) {
+      unvalidatedCopy.close();
+    }
     files.forEach(ScratchFile::close);
     files.clear();
   }

@@ -30,10 +30,12 @@ final class FileSelector {
 
   private final PinnedInput input;
   private final boolean hasDeletes;
+  private final boolean defersTextValidation;
   private final ColumnConversions conversions;
   private final RowPredicate predicate;
 
-  FileSelector(PinnedInput input, ColumnConversions conversions) {
+  FileSelector(PinnedInput input, ColumnConversions conversions, boolean defersTextValidation) {
+    this.defersTextValidation = defersTextValidation;
     this.input = input;
     hasDeletes = input.files().stream().anyMatch(file -> file.deletes() != null);
     this.conversions = conversions;
@@ -166,6 +168,9 @@ final class FileSelector {
       throw StagewriteException.ofInvalidInput(
           "Column '%s' of %s %s", field.getName(), file.location(), problem.get());
     }
-    return new ParquetField(node, field.firstLeafIndex(), field.leafCount());
+    return new ParquetField(
+        defersTextValidation ? node.deferTextValidation() : node,
+        field.firstLeafIndex(),
+        field.leafCount());
   }
 }

@@ -88,6 +88,23 @@ public final class InputFetcher {
       PinnedInput input,
       Set<String> columnNames,
       Function<InputFile, Optional<ParquetFooter>> footerReader) {
+    return fetchInput(input, columnNames, footerReader, /* defersTextValidation= */ false);
+  }
+
+  /** Fetches a copy in which only the text that a query needs must be valid UTF-8. */
+  FetchedInput fetchUnvalidatedText(PinnedInput input, Set<String> columnNames) {
+    return fetchInput(
+        input,
+        columnNames,
+        file -> Optional.of(readFooter(file)),
+        /* defersTextValidation= */ true);
+  }
+
+  private FetchedInput fetchInput(
+      PinnedInput input,
+      Set<String> columnNames,
+      Function<InputFile, Optional<ParquetFooter>> footerReader,
+      boolean defersTextValidation) {
     Location table = input.credentialSource();
     if (table != null) {
       environment
@@ -96,7 +113,7 @@ public final class InputFetcher {
           .loadCredentials(table, input.files().stream().map(InputFile::location).toList());
     }
     FetchedInput fetched = new FetchedInput(this, input, columnNames);
-    FileSelector selector = new FileSelector(input, fetched.getConversions());
+    FileSelector selector = new FileSelector(input, fetched.getConversions(), defersTextValidation);
     try {
       if (input.textFormat() == null) {
         copyParquetFiles(input, footerReader, selector, fetched);

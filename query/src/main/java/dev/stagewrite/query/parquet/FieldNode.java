@@ -105,6 +105,19 @@ public record FieldNode(
         leaf);
   }
 
+  /** Applies {@link LeafType#deferTextValidation} to every leaf. */
+  public FieldNode deferTextValidation() {
+    return kind == Kind.VARIANT
+        ? this
+        : new FieldNode(
+            name,
+            id,
+            isOptional,
+            kind,
+            children.stream().map(FieldNode::deferTextValidation).toList(),
+            leaf == null ? null : leaf.deferTextValidation());
+  }
+
   /** Returns whether this field or a descendant has the physical type INT96. */
   public boolean containsInt96() {
     return leaf == null

@@ -117,6 +117,9 @@ public record LeafType(
 
   /** Returns whether {@link #formatValue} computes the value from the stored number. */
   boolean needsConversion(SqlType target) {
+    if (isUnvalidatedText()) {
+      return target.getKind() == Kind.VARCHAR;
+    }
     if (isInt128()) {
       return target.getKind() != Kind.BLOB;
     }
@@ -181,6 +184,9 @@ public record LeafType(
           .mapToObj(index -> "array_slice(%1$s, %2$s, %2$s)".formatted(value, index))
           .collect(Collectors.joining(" || ", "(", ")::BIT::" + type));
     }
+    if (isUnvalidatedText()) {
+      return "decode(" + value + ")";
+    }
     if (getKind() == Kind.DATE) {
       return "(DATE '1970-01-01' + " + LegacyCalendar.formatDays(value) + ")";
     }
@@ -219,6 +225,18 @@ public record LeafType(
         ? "(CASE %1$s WHEN %2$s THEN 'infinity'::%3$s WHEN -%2$s THEN '-infinity'::%3$s ELSE %4$s END)"
             .formatted(number, Long.MAX_VALUE, typeName, finite)
         : finite;
+  }
+
+  /** Returns a type whose text is read as bytes, and validated only where a query needs it. */
+  LeafType deferTextValidation() {
+    return getKind() == Kind.VARCHAR
+        ? new LeafType(
+            annotations.deepCopy().setConverted_type(null), type, timeScale, legacyTimeZone)
+        : this;
+  }
+
+  private boolean isUnvalidatedText() {
+    return getKind() == Kind.VARCHAR && !annotations.isSetConverted_type();
   }
 
   private boolean isInt128() {

@@ -33,6 +33,7 @@ import dev.stagewrite.query.plan.SizingSettings;
 import dev.stagewrite.query.plan.StagePlan;
 import dev.stagewrite.query.relation.ExpressionFactory;
 import dev.stagewrite.query.sink.OutputTypes;
+import dev.stagewrite.query.source.BinaryTextSource;
 import dev.stagewrite.query.source.InputLocator;
 import dev.stagewrite.query.source.InputResolver;
 import dev.stagewrite.query.source.InputSource;
@@ -200,7 +201,7 @@ public final class QueryPlanner {
       TableIdentity identity,
       Session session,
       Engine engine,
-      SelectStatement original,
+      SelectStatement requested,
       Map<String, InputSource> sources,
       Map<String, InputSource> otherSources) {
     Optional<TableHead> head = identity.base();
@@ -208,7 +209,8 @@ public final class QueryPlanner {
     Map<String, InputSource> allSources = Map.copyOf(sources);
     sources.putAll(otherSources);
     TruncatedSource.truncateColumns(
-        sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, original.sql(), inputs));
+        sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, requested.sql(), inputs));
+    SelectStatement original = BinaryTextSource.readEncodedColumns(engine, requested, sources);
     Map<String, List<Column>> schemas = new TreeMap<>();
     sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
     BoundQuery query =

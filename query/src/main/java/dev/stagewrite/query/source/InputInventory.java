@@ -3,7 +3,6 @@ package dev.stagewrite.query.source;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StateReconciler;
-import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RecordFormat;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * What the inputs of a job were when it was planned. It is stored with the plan, and outlives that
  * of a committed job, so that a repeated submission can tell whether they changed.
  */
-public record InputInventory(Map<String, Entry> inputs) {
+record InputInventory(Map<String, Entry> inputs) {
   private static final RecordFormat<InputInventory> FORMAT =
       RecordFormat.of("inventory", InputInventory.class);
 
@@ -81,21 +80,6 @@ public record InputInventory(Map<String, Entry> inputs) {
             .or(
                 () ->
                     FORMAT.findRecord(table.getStore(), layout.getExpiredInventory(jobId, planId)));
-  }
-
-  /** As {@link InputChanges#checkOpenJob}. */
-  public static List<String> checkInputs(Job job, Map<String, List<Location>> locationsByName) {
-    return InputChanges.checkOpenJob(job, locationsByName);
-  }
-
-  /** Returns whether a file that {@code job} read exists with another size or ETag. */
-  public static boolean hasModifiedFile(Job job) {
-    return find(job).stream()
-        .flatMap(inventory -> inventory.inputs().values().stream())
-        .flatMap(entry -> entry.listReadFiles().stream())
-        .anyMatch(
-            file ->
-                !job.getTable().getStore().headObject(file.location()).orElse(file).equals(file));
   }
 
   Payload toPayload() {

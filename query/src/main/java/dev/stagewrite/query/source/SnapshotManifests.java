@@ -29,6 +29,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** The manifests of a snapshot that have live files, checked against the counts in its metadata. */
@@ -92,11 +93,21 @@ final class SnapshotManifests {
     }
   }
 
-  private static StagewriteException createManifestException(
-      ManifestFile manifest, Exception cause) {
+  private StagewriteException createManifestException(ManifestFile manifest, Exception cause) {
+    PartitionSpec spec = metadata.spec(manifest.partitionSpecId());
+    boolean hasFixedValue =
+        spec != null
+            && spec.partitionType().fields().stream()
+                .anyMatch(field -> field.type() instanceof Types.FixedType);
     return new StagewriteException(
         ErrorCode.INVALID_INPUT,
-        "Cannot read manifest " + manifest.path() + ": " + cause.getMessage(),
+        "Cannot read manifest "
+            + manifest.path()
+            + ": "
+            + cause.getMessage()
+            + (hasFixedValue
+                ? ". It has a partition value of type fixed, which Iceberg's Java library cannot read from other writers. Rewrite the table with another partitioning"
+                : ""),
         cause);
   }
 
@@ -164,7 +175,10 @@ final class SnapshotManifests {
         DECODING_PERMITS.release();
       }
       checkFileCount(manifest, fileCount);
-    } catch (IOException | UncheckedIOException | AvroRuntimeException e) {
+    } catch (IOException
+        | UncheckedIOException
+        | AvroRuntimeException
+        | IndexOutOfBoundsException e) {
       throw createManifestException(manifest, e);
     }
   }

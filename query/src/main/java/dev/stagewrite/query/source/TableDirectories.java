@@ -11,6 +11,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.TableLayout;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -45,17 +46,15 @@ final class TableDirectories {
           "(?s).*/(data/(.*/)?[0-9]+-([0-9]+-)?UUID(-[0-9]+)*|UUID-[0-9]+_[-0-9]+_[0-9]{14,17})\\.parquet"
               .replace("UUID", "[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}"));
 
-  /** Delta deletes its first commit only after it has written a checkpoint. */
-  private static final List<String> DELTA_LOG_NAMES =
-      List.of("00000000000000000000.json", "_last_checkpoint");
-
   private volatile boolean isAccessDenied;
 
   private final ObjectStore store;
   private final String name;
   private final Location prefix;
+  private final boolean namesFiles;
 
-  private TableDirectories(ObjectStore store, String name, Location prefix) {
+  private TableDirectories(ObjectStore store, String name, Location prefix, boolean namesFiles) {
+    this.namesFiles = namesFiles;
     this.store = store;
     this.name = name;
     this.prefix = prefix;
@@ -75,7 +74,13 @@ final class TableDirectories {
    * prefix}. Returns false if access to any of them was denied.
    */
   static boolean checkAncestors(Environment environment, String name, Location prefix) {
-    TableDirectories checker = new TableDirectories(environment.store(), name, prefix);
+    return checkAncestors(environment, name, prefix, /* namesFiles= */ false);
+  }
+
+  /** With {@code namesFiles}, the user has chosen the files, so a log may be unreadable. */
+  static boolean checkAncestors(
+      Environment environment, String name, Location prefix, boolean namesFiles) {
+    TableDirectories checker = new TableDirectories(environment.store(), name, prefix, namesFiles);
     Location resolved = InputListing.resolveLinks(prefix);
     List<Runnable> probes = new ArrayList<>();
     for (Location ancestor : resolved.listAncestors()) {
@@ -129,11 +134,11 @@ final class TableDirectories {
     boolean isLinkedFile =
         prefix.isLocal() && !path.contains("/") && Files.isRegularFile(prefix.toPath());
     if (isLinkedFile || DELTA_DATA_PATTERN.matcher(path).matches()) {
-      probes.add(() -> checkLog(root, "Delta", "_delta_log", DELTA_LOG_NAMES));
+      probes.add(() -> checkLog(root, path, "Delta", "_delta_log"));
     }
     if (isLinkedFile || PARTITION_PATTERN.matcher(path).matches()) {
-      probes.add(() -> checkLog(root, "Hudi", ".hoodie", List.of()));
-      probes.add(() -> checkLog(root, "Spark streaming", "_spark_metadata", List.of("0")));
+      probes.add(() -> checkLog(root, path, "Hudi", ".hoodie"));
+      probes.add(() -> checkLog(root, path, "Spark streaming", "_spark_metadata"));
       probes.add(() -> checkUnfinishedWrite(root, path));
     }
   }
@@ -152,25 +157,18 @@ final class TableDirectories {
     }
   }
 
-  /**
-   * Credentials that may not list a table's log may still read one of its {@code fileNames}, or see
-   * it in a listing of {@code root}.
-   */
-  private void checkLog(Location root, String format, String logName, List<String> fileNames) {
-    Location log = root.resolve(logName);
-    if (runProbe(() -> checkOtherTable(root, format, hasObjects(log)))) {
-      return;
+  /** The files of a table's partition cannot be told from plain ones by their names or contents. */
+  private void checkLog(Location root, String path, String format, String logName) {
+    boolean isPartition =
+        Arrays.stream(path.split("/", -1))
+            .allMatch(segment -> PARTITION_PATTERN.matcher(segment).matches());
+    if (!runProbe(() -> checkOtherTable(root, format, hasObjects(root.resolve(logName))))
+        && isPartition
+        && !namesFiles) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' at %s may be a partition of a %s table, with uncommitted or deleted files, because listing %s is denied. Allow that listing, or name the files to read",
+          name, prefix, format, root.resolve(logName));
     }
-    for (String fileName : fileNames) {
-      runProbe(
-          () -> checkOtherTable(root, format, store.headObject(log.resolve(fileName)).isPresent()));
-    }
-    runProbe(
-        () ->
-            store.forEachPage(
-                root,
-                ObjectStore.Depth.CHILDREN,
-                page -> checkOtherTable(root, format, page.prefixes().contains(log))));
   }
 
   private void checkOtherTable(Location root, String format, boolean isTable) {

@@ -1,25 +1,21 @@
 package dev.stagewrite.query.source;
 
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.query.engine.Column;
 import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.predicate.InputFilter;
-import dev.stagewrite.query.predicate.ValueRange;
 import dev.stagewrite.query.type.SqlTypes;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Parquet files of which some nanosecond columns are truncated to microseconds when read. */
-public final class TruncatedSource implements InputSource {
+public final class TruncatedSource extends RetypedSource {
   private final ParquetSource source;
   private final List<String> truncatedNames;
 
   private TruncatedSource(ParquetSource source, List<String> truncatedNames) {
+    super(source);
     this.source = source;
     this.truncatedNames = truncatedNames;
   }
@@ -80,35 +76,5 @@ public final class TruncatedSource implements InputSource {
   @Override
   public PinnedInput pinInput(List<InputFilter> filters) {
     return source.pinInput(filters, getColumns()).withTruncatedColumns(truncatedNames);
-  }
-
-  @Override
-  public int countExcludedFiles() {
-    return source.countExcludedFiles();
-  }
-
-  @Override
-  public long sumSizeBytes() {
-    return source.sumSizeBytes();
-  }
-
-  @Override
-  public List<String> getPartitionColumns() {
-    return source.getPartitionColumns();
-  }
-
-  @Override
-  public boolean isTable(TableIdentity table) {
-    return source.isTable(table);
-  }
-
-  @Override
-  public List<PartialColumn> checkColumns(Set<String> columnNames) {
-    return source.checkColumns(columnNames);
-  }
-
-  @Override
-  public Function<Location, ValueRange> readIntegerRanges(String columnName) {
-    return source.readIntegerRanges(columnName);
   }
 }
