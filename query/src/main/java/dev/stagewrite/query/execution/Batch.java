@@ -5,6 +5,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.query.exchange.ExchangeLostException;
+import dev.stagewrite.query.fetch.FetchedInput;
 import dev.stagewrite.query.plan.BatchDescription;
 import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.plan.StageSource;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Batch implements RunnableBatch {
   private final BatchRunner runner;
   private final BatchTask task;
-  private final BatchComputation computation;
+  private volatile BatchComputation computation;
 
   /** The sources that no other batch shares. */
   private final Queue<BatchSource> ownedSources = new ConcurrentLinkedQueue<>();
@@ -144,8 +145,24 @@ public final class Batch implements RunnableBatch {
   @Override
   public synchronized void computeResult() {
     if (existingRecord == null) {
-      runPhase(Phase.COMPUTE, () -> computation.computeResult(sources));
+      runPhase(Phase.COMPUTE, this::runComputation);
       closeInput();
+    }
+  }
+
+  /** A reader validates the text of whole pages, including rows that the query excludes. */
+  private void runComputation() {
+    try {
+      computation.computeResult(sources);
+    } catch (StagewriteException e) {
+      if (!FetchedInput.isInvalidTextFailure(e)) {
+        throw e;
+      }
+      sources.forEach(BatchSource::deferTextValidation);
+      BatchComputation failed = computation;
+      computation = runner.createComputation(task, this::checkNotCancelled);
+      failed.close();
+      computation.computeResult(sources);
     }
   }
 

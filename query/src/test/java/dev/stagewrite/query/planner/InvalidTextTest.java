@@ -39,7 +39,7 @@ class InvalidTextTest extends QueryTestBase {
     fixture.runAndCompare(fixture.createRequest("FROM events WHERE id <> 2"), 1);
     fixture.runAndCompare(
         fixture.createRequest(
-            "SELECT a.city, b.city AS other FROM events a JOIN events b USING (range) WHERE a.id % 2 = 1 AND b.id <> 2"),
+            "SELECT a.city, b.city AS other FROM events a JOIN events b USING (range) WHERE a.id IN (1, 3) AND b.id <> 2"),
         1);
 
     assertThatThrownBy(() -> fixture.runAndCompare(fixture.createRequest("FROM events"), 1))
