@@ -89,7 +89,7 @@ final class GraphPlanner {
       if (subplan.isPresent() || sumInputBytes() > settings.singleBatchLimitBytes()) {
         Subplan chosen = JoinClusterer.clusterJoins(subplan.orElse(preferred), relation, layout);
         DistributionChecker.checkGraph(chosen);
-        OrderingChecker.checkGraph(chosen, isRowId);
+        OrderingChecker.checkGraph(relation.operator(), chosen, isRowId);
         PlannedGraph graph =
             convertFailure(
                 () ->

@@ -8,10 +8,12 @@ import dev.stagewrite.query.plan.ReadMode;
 import dev.stagewrite.query.relation.Aggregate;
 import dev.stagewrite.query.relation.Distinct;
 import dev.stagewrite.query.relation.Join;
+import dev.stagewrite.query.relation.Lateral;
 import dev.stagewrite.query.relation.OpaqueQuery;
 import dev.stagewrite.query.relation.Operator;
 import dev.stagewrite.query.relation.Scan;
 import dev.stagewrite.query.relation.SetOperation;
+import dev.stagewrite.query.relation.SharedReference;
 import dev.stagewrite.query.relation.Sort;
 import dev.stagewrite.query.relation.Window;
 import dev.stagewrite.query.relation.With;
@@ -20,11 +22,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Proves that no exchange or subquery join lies between an implicit order and its reader. */
 final class OrderingChecker {
   private final Predicate<Window> isRowId;
+
+  /** The keys of the query's own DISTINCT ON. The one before an ASOF join may keep any row. */
+  private final Set<List<String>> distinctKeys;
+
   private final Map<PendingStage, Arrival> stageResults = new HashMap<>();
 
   /** How the rows of an operator arrive, from best to worst. */
@@ -37,13 +45,20 @@ final class OrderingChecker {
     OUT_OF_ORDER
   }
 
-  private OrderingChecker(Predicate<Window> isRowId) {
+  private OrderingChecker(Operator query, Predicate<Window> isRowId) {
+    this.distinctKeys =
+        SharedReference.listAllOperators(query).stream()
+            .filter(Distinct.class::isInstance)
+            .map(Operator::listKeyColumns)
+            .collect(Collectors.toSet());
     this.isRowId = isRowId;
   }
 
-  /** Checks the graph whose last stage is {@code result}. A row id reads no order. */
-  static void checkGraph(Subplan result, Predicate<Window> isRowId) {
-    new OrderingChecker(isRowId).deriveStage(result);
+  /**
+   * Checks the graph of {@code query}, whose last stage is {@code result}. A row id reads no order.
+   */
+  static void checkGraph(Operator query, Subplan result, Predicate<Window> isRowId) {
+    new OrderingChecker(query, isRowId).deriveStage(result);
   }
 
   private Arrival deriveStage(Subplan stage) {
@@ -96,7 +111,10 @@ final class OrderingChecker {
         || (operator instanceof Window window && isRowId.test(window))) {
       return arrival;
     }
-    boolean isReader = OrderSources.readsImplicitOrder(operator);
+    boolean isReader =
+        OrderSources.readsImplicitOrder(operator)
+            && (!(operator instanceof Distinct)
+                || distinctKeys.contains(operator.listKeyColumns()));
     PlanDefects.requireValid(
         !isReader
             || arrival.compareTo(
@@ -107,7 +125,8 @@ final class OrderingChecker {
         "ordering",
         operator.getClass().getSimpleName() + " reads the order of rows with arrival=" + arrival);
     boolean endsOrder =
-        operator instanceof Aggregate
+        operator instanceof Lateral
+            || operator instanceof Aggregate
             || operator instanceof Distinct
             || (operator instanceof OpaqueQuery && isReader)
             || ((operator instanceof Window || operator instanceof Sort) && !isReader)

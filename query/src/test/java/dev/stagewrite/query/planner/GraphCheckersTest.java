@@ -184,7 +184,7 @@ class GraphCheckersTest {
 
   private static void checkGraph(Subplan result) {
     DistributionChecker.checkGraph(result);
-    OrderingChecker.checkGraph(result, window -> false);
+    OrderingChecker.checkGraph(result.root(), result, window -> false);
   }
 
   private static void assertAccepted(Subplan result) {
