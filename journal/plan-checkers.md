@@ -25,3 +25,8 @@ of a salted exchange are partitioned by the other keys; and a deduplication join
 `DISTINCT ON` that the planner puts before a broadcast `ASOF` join, which may keep any row.
 
 It does not check that a broadcast side is deterministic, or the stages that `LayoutPlanner` and corrections write as text.
+
+## Cost
+
+The two operator checks took 0.5 ms of the graph planner's 42 ms, as the mean of 1,500 random queries, and refused none of them. For
+TPC-H they took 1.8 ms of 101 ms. Both are single runs on a shared machine.

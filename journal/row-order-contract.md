@@ -27,6 +27,11 @@ queries a rerun shares the translation with the job, though not the stages. If D
 A correlated subquery is recognized by its scan of the outer values in the bound plan, and is refused if it reads an order. One rule
 proves an order: an aggregate over the elements of the outer row. `verify --rerun` uses the same analysis to name undetermined operators.
 
+## Cost
+
+Two calls of `first` in 100,000 groups, over 20 million rows under an `IN` filter, ran on 4 slots of a shared machine. Alternating runs
+took 2.1, 2.3, 2.4 and 2.6 s with release 0.3.0, which does not keep that order, and 2.5, 2.8, 2.9 and 3.2 s with ordinals.
+
 ## Wrong guesses
 
 - A lateral table function was assumed to stream its elements in order. It runs as a hash join, which reversed them. A sequence now

@@ -84,8 +84,12 @@ public final class QueryTranslator {
   /** Returns the relation of a query node. */
   public Relation translateQuery(Query query) {
     Map<String, CommonTable> outerTables = commonTables;
+    List<Cte> untranslatedCtes = new ArrayList<>(query.ctes());
     try {
-      query.ctes().forEach(this::addCommonTable);
+      for (Cte cte : query.ctes()) {
+        addCommonTable(cte);
+        untranslatedCtes.remove(0);
+      }
       if (query.body() instanceof Select select) {
         return translateSelect(select, query.modifiers());
       }
@@ -94,12 +98,13 @@ public final class QueryTranslator {
       }
       throw new UnsupportedPlanException("a recursive CTE");
     } catch (UnsupportedPlanException e) {
-      commonTables = outerTables;
       if (!isSelfContained(query)) {
         throw e;
       }
       Map<String, Relation> tables = new LinkedHashMap<>();
-      Query remainder = extractSources(extractQueries(query, tables), tables);
+      Query opaque =
+          JoinWrapper.wrapJoins(query.withCtes(untranslatedCtes), factory, this::isSelfContained);
+      Query remainder = extractSources(extractQueries(opaque, tables), tables);
       return createRelation(
           new OpaqueQuery(
               factory.createQuery(remainder), tables, createColumns(countColumns(query)), false));
@@ -110,7 +115,7 @@ public final class QueryTranslator {
 
   private void addCommonTable(Cte cte) {
     String name = cte.name();
-    Relation relation = ColumnPruner.pruneRelation(translateQuery(cte.query()));
+    Relation relation = ColumnPruner.pruneRelation(translateQuery(isolateRecursion(cte)));
     boolean isCorrelation = name.startsWith("__duckdb_delim_");
     if (!relation.order().isEmpty() && !isCorrelation) {
       relation = breakTies(relation);
@@ -119,6 +124,21 @@ public final class QueryTranslator {
         new SharedQuery(factory.createName("shared"), relation.operator(), isCorrelation);
     commonTables = new HashMap<>(commonTables);
     commonTables.put(name, new CommonTable(query, relation));
+  }
+
+  /**
+   * Returns the query of {@code cte}. A materialized recursion gets a query of its own, so that
+   * only it is opaque. Any other stays with its one reader, whose LIMIT may end it.
+   */
+  private static Query isolateRecursion(Cte cte) {
+    if (!(cte.query().body() instanceof RecursiveUnion)
+        || cte.materialization() != Cte.Materialization.CTE_MATERIALIZE_ALWAYS) {
+      return cte.query();
+    }
+    List<Item> items =
+        cte.columnAliases().stream().map(name -> new Item(new ColumnReference(name))).toList();
+    return new Query(new Select(items, new FromItem(new NamedTable(List.of(cte.name()), null))))
+        .withCtes(List.of(cte.withMaterialization(Cte.Materialization.CTE_MATERIALIZE_NEVER)));
   }
 
   /**
@@ -188,12 +208,15 @@ public final class QueryTranslator {
 
   private FromItem narrowSource(
       FromItem table, Relation source, Set<String> usedNames, Map<String, Relation> tables) {
+    // The subquery of a computed LIMIT reads its CTE without aliases.
+    List<String> names =
+        table.columnAliases().isEmpty()
+            ? OpaqueQuery.listTableColumns(source.columns().size())
+            : table.columnAliases();
     List<String> aliases = new ArrayList<>();
     List<String> columns = new ArrayList<>();
-    for (int index = 0;
-        index < Math.min(source.columns().size(), table.columnAliases().size());
-        index++) {
-      String alias = table.columnAliases().get(index);
+    for (int index = 0; index < Math.min(source.columns().size(), names.size()); index++) {
+      String alias = names.get(index);
       if (usedNames.contains(alias) || index == 0) {
         aliases.add(alias);
         columns.add(source.columns().get(index));

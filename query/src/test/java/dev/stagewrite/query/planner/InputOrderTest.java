@@ -3,7 +3,9 @@ package dev.stagewrite.query.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.StageKind;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The expected rows come from queries that read no order. */
@@ -142,7 +145,12 @@ class InputOrderTest extends QueryTestBase {
             fixture.createRequest(sql).withBatchSizeBytes(null),
             fixture.createRequest(sql).withBroadcastLimitBytes(0L),
             fixture.createRequest(sql).withAdaptive(false))) {
-      runJob(request, expectedSql);
+      Table table = runJob(request, expectedSql).getTable();
+      if (request.batchSizeBytes() == null) {
+        new TableVerifier(fixture.getEnvironment())
+            .verifyTable(table.getLocation(), null, true)
+            .requireValid();
+      }
     }
   }
 
@@ -151,5 +159,26 @@ class InputOrderTest extends QueryTestBase {
     fixture.runJob(job, 1);
     fixture.assertSameRows(job.getTable(), expectedSql);
     return job;
+  }
+
+  /** The planner has no operator for these readers, or for a part of their queries. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          SELECT id FROM e WHERE $filter LIMIT (SELECT 3) => FROM range(3)
+          SELECT id FROM e WHERE $filter LIMIT 2% => FROM range(18)
+          SELECT last(id) AS id FROM e WHERE $filter GROUP BY GROUPING SETS ((), ()) => SELECT 899 FROM range(2)
+          SELECT id - range AS d FROM (FROM e WHERE $filter) POSITIONAL JOIN range(900) => SELECT 0 FROM range(900)
+          WITH RECURSIVE r(n) AS (FROM range(3000) UNION ALL SELECT n + 3000 FROM r WHERE n < 3000) SELECT list(id) AS ids FROM e WHERE $filter AND shuffled IN (FROM r) AND k IN (FROM r) => SELECT range(900)
+          """)
+  void opaqueQueryKeepsTheOrderUnderASubquery(String template, String expectedSql) {
+    for (String condition :
+        List.of(
+            "shuffled IN (SELECT id FROM e)",
+            "EXISTS (FROM e i WHERE i.id = e.shuffled AND i.k <> e.k - 999)")) {
+      assertRows(template.replace("$filter", "id < 900 AND " + condition), expectedSql);
+    }
   }
 }
