@@ -67,3 +67,6 @@ after one run to warm up.
 In a second process, the first row took 316, 466 and then 65. Encoding narrow terms without BigInteger took the
 subquery's case from between 621 and 857 to the figure above. The last row evaluates its term once for each of two
 limbs and once to detect zero divisors, and has the most headroom.
+
+Planning, as the median of 200 runs: the two rules take 0.1 to 0.3 ms for a query that they leave unchanged, with or
+without a division, and 6 ms for `round(amount * 15 / 100, 2)`.

@@ -207,3 +207,6 @@ SELECT q.floor() FROM (SELECT amount / 0.05 AS q FROM t WHERE id = 2)
 
 SELECT trunc(COLUMNS(*)) FROM (SELECT amount / 0.05 AS a, -amount / 0.05 AS b FROM t WHERE id = 2)
 -- 82.0|-82.0
+
+SELECT coalesce(rate::DECIMAL(9, 3), rate::DECIMAL(38, 2)), coalesce(rate, wide)::DECIMAL(38, 3) FROM t WHERE id = 1
+-- 1.005|1.005

@@ -17,6 +17,7 @@ import dev.stagewrite.query.syntax.QueryBody.Compound;
 import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.Call;
 import dev.stagewrite.query.syntax.SqlExpression.Cast;
+import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import dev.stagewrite.query.syntax.SqlExpression.Operation;
 import dev.stagewrite.query.syntax.SqlExpression.Subquery;
 import dev.stagewrite.query.syntax.SqlExpression.TypeName;
@@ -95,10 +96,12 @@ public final class CommonTypeRule {
   }
 
   private static Optional<BoundExpression> findImplicitRounding(AnalysisContext context) {
-    if (!context.getPlan().hasExpression(CommonTypeRule::isRoundingCast)) {
+    if (!context
+        .getPlan()
+        .hasExpression(bound -> isRoundingCast(bound) && !isWrittenCast(context, bound))) {
       return Optional.empty();
     }
-    // A plan does not mark the user's casts, so this copy of the query casts from text instead.
+    // Some of the user's casts have no location, so this copy of the query casts from text instead.
     QueryEditor editor = new QueryEditor(context);
     BoundPlan plan =
         editor
@@ -112,6 +115,20 @@ public final class CommonTypeRule {
             .getPlan();
     plan.requireValid();
     return plan.findExpressions(CommonTypeRule::isRoundingCast).stream().findFirst();
+  }
+
+  /** An implicit cast of a written cast's result has the same location, but a lower scale. */
+  private static boolean isWrittenCast(AnalysisContext context, BoundExpression bound) {
+    List<Item> parameters =
+        List.of(
+            new Item(Literal.ofInteger(bound.type().precision())),
+            new Item(Literal.ofInteger(bound.type().scale())));
+    return bound.span().isKnown()
+        && context.hasNode(
+            Cast.class,
+            cast ->
+                context.getSpan(cast).equals(bound.span())
+                    && cast.type().parameters().equals(parameters));
   }
 
   private static boolean isRoundingCast(BoundExpression bound) {

@@ -200,6 +200,8 @@ final class QueryGenerator {
                             "sum(v::DECIMAL(30, 2))",
                             "approx_count_distinct(v)")
                         + chooseText("", "", " FILTER (s >= 'a')"))
+            // Plain DuckDB, the oracle, casts a quotient in floating point (docs/money.md).
+            .map(call -> call.matches("(avg|median).*") ? call + "::DOUBLE" : call)
             .limit(2)
             .toList();
     String key = chooseText("k", "j", "v", "k % 3", "length(s)");
