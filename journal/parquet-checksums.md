@@ -10,3 +10,14 @@ A checksum in the footer's key-value metadata was rejected without being built. 
 
 Earlier releases stored only a checksum of the whole file. Verifying it in the batch of the first row group is not enough, since pruning can remove that batch.
 Each process therefore reads such a file whole, derives the chunks' checksums, and caches them with the footer.
+
+## Cost
+
+`run` wrote a local table of 20 million rows with two random 64-bit columns, and summed one of them. These are wall seconds of three alternating runs on a
+busy shared machine, including the JVM's start. They cannot resolve a difference below about 20%, and say nothing about S3, where a whole read costs more.
+
+| | 0.3.0 | With checksums |
+|---|---|---|
+| Write | 2.17, 1.75, 1.87 | 29.16 (the installation's first start), 1.75, 2.17 |
+| Read its own files | 1.25, 1.33, 1.41 | 1.12, 1.33, 1.40 |
+| Read files of 0.3.0 | As above | 1.37, 1.37, 1.20 |
