@@ -224,7 +224,7 @@ public final class QueryTranslator {
     }
     return new FromItem(
         addTable(new Relation(source.operator(), columns, source.order()), tables),
-        table.alias(),
+        table.alias().isEmpty() ? factory.createName("source") : table.alias(),
         aliases,
         table.sample());
   }
