@@ -115,8 +115,11 @@ class StatusPageTest {
     requestsByCause.forEach(
         (cause, request) -> {
           JobSubmission submission = JobSubmission.of(request);
+          // A batch runs generated SQL, which its error never quotes.
+          boolean quotesSql = !request.jobId().equals("cast");
           assertThatThrownBy(cluster.startJob(submission)::join)
-              .hasMessageContainingAll(cause, "confidential");
+              .hasMessageContaining(cause)
+              .matches(failure -> failure.getMessage().contains("confidential") == quotesSql);
 
           assertThat(
                   List.of(
