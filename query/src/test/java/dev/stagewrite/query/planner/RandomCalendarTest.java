@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.query.engine.Sql;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.inspect.TableVerifier;
+import dev.stagewrite.query.plan.QueryPlan;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -78,6 +79,7 @@ class RandomCalendarTest extends GuardedQueryTestBase {
             fixture
                 .createRequest("SELECT *, " + values + " AS result FROM events")
                 .withTimeZone(zone.getId()));
+    QueryFixture.assertDivided(QueryPlan.of(job));
     fixture.runJob(job, seed);
 
     assertThat(queryRows(job.getTable(), "SELECT result FROM t"))

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Enforces the dependency rules of docs/architecture.md on the compiled classes. */
 class DependencyTest {
+  private static final String SQL_PACKAGES =
+      "syntax|analysis|rewrite|guard|arithmetic|order|relation|pipeline";
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -44,6 +47,36 @@ class DependencyTest {
         .mayOnlyAccessLayers("core")
         .whereLayer("cluster")
         .mayOnlyAccessLayers("core", "query")
+        .check(CLASSES);
+  }
+
+  private static String formatQueryPackages(String... names) {
+    return "dev.stagewrite.query.[" + String.join("|", names) + "]..";
+  }
+
+  @Test
+  void sqlPipelineDependsOnlyOnTheEngine() {
+    noClasses()
+        .that()
+        .resideInAPackage(formatQueryPackages(SQL_PACKAGES))
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("dev.stagewrite.query..")
+                .and(
+                    JavaClass.Predicates.resideOutsideOfPackage(
+                        formatQueryPackages(SQL_PACKAGES, "engine|fraction|type"))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void batchesRunTheStoredPlanWithoutRewriting() {
+    noClasses()
+        .that()
+        .resideInAPackage(
+            formatQueryPackages("execution|exchange|fetch|scan|sink|encoder|plan|engine"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(formatQueryPackages(SQL_PACKAGES, "planner"))
         .check(CLASSES);
   }
 
