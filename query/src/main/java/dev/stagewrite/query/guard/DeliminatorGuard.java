@@ -1,7 +1,8 @@
 package dev.stagewrite.query.guard;
 
+import dev.stagewrite.query.analysis.AnalysisContext;
+import dev.stagewrite.query.analysis.BoundOperator;
 import dev.stagewrite.query.analysis.BoundPlan;
-import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.syntax.ComparisonType;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,12 +17,20 @@ public final class DeliminatorGuard {
   private DeliminatorGuard() {}
 
   /**
-   * Returns whether every join of {@code sql} has only equalities after that optimizer, which runs
-   * in DuckDB's binder. The inputs must be tables of {@code engine}. It changes the optimizers.
+   * Returns whether every join of the query has only equalities after that optimizer, which runs in
+   * DuckDB's binder. It can change the optimizers.
    */
-  public static boolean hasOnlyEqualityJoins(Engine engine, String sql) {
-    engine.enableOnlyOptimizers(Set.of("deliminator"));
-    BoundPlan plan = BoundPlan.bindSql(engine, sql);
+  public static boolean hasOnlyEqualityJoins(AnalysisContext context) {
+    BoundPlan plan = context.getPlan();
+    // Without a correlated subquery, for which the binder generates CTEs, the plan stays the same.
+    if (plan.hasOperator(
+        operator ->
+            operator.hasKind(
+                BoundOperator.Kind.LOGICAL_MATERIALIZED_CTE,
+                BoundOperator.Kind.LOGICAL_DELIM_JOIN))) {
+      context.getEngine().enableOnlyOptimizers(Set.of("deliminator"));
+      plan = BoundPlan.bindSql(context.getEngine(), context.getSql());
+    }
     // That optimizer produces no residual predicate, which has no comparison.
     return plan.isValid()
         && plan.getOperators().stream()

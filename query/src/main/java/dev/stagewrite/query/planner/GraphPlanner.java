@@ -72,7 +72,7 @@ final class GraphPlanner {
     FileLayout layout = tableLayout.withResultColumns(columns);
     String reason;
     try (QueryNormalizer normalizer =
-        new QueryNormalizer(context.engine(), context.inputs().values(), sql)) {
+        new QueryNormalizer(context.engine(), context.inputs().values(), query.getContext())) {
 
       Predicate<Window> isRowId = window -> StageDistributor.isRowId(context.statement(), window);
       Relation relation =

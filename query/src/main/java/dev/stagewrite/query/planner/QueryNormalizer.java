@@ -2,6 +2,7 @@ package dev.stagewrite.query.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.query.analysis.AnalysisContext;
 import dev.stagewrite.query.analysis.FunctionCatalog;
 import dev.stagewrite.query.engine.CteInliningGuard;
 import dev.stagewrite.query.engine.Engine;
@@ -63,10 +64,12 @@ final class QueryNormalizer implements AutoCloseable {
   private final Map<String, PlanningInput> inputsByStub = new HashMap<>();
   private final Set<String> optimizers = new HashSet<>(PLANNING_OPTIMIZERS);
 
-  /** Hides each input's table in {@code engine} behind a view of its stub, to plan {@code sql}. */
-  QueryNormalizer(Engine engine, Collection<PlanningInput> inputs, String sql) {
+  /**
+   * Hides each input's table in {@code engine} behind a view of its stub, to plan {@code query}.
+   */
+  QueryNormalizer(Engine engine, Collection<PlanningInput> inputs, AnalysisContext query) {
     this.engine = engine;
-    if (DeliminatorGuard.hasOnlyEqualityJoins(engine, sql)) {
+    if (DeliminatorGuard.hasOnlyEqualityJoins(query)) {
       optimizers.add("deliminator");
     }
     for (PlanningInput input : inputs) {
