@@ -7,7 +7,6 @@ import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.GarbageReport;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.core.table.TableLayout;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,7 +35,7 @@ public final class GcCommand implements Callable<Integer> {
     GarbageCollector collector = new GarbageCollector(target);
     GarbageReport report =
         jobId == null ? collector.collectTable(isDryRun) : collector.collectJob(jobId, isDryRun);
-    if (target.findHead().isEmpty() && !hasJob(target)) {
+    if (jobId == null && target.findHead().isEmpty() && !hasJob(target)) {
       throw target.describeAbsence();
     }
     output.printResult(report);
@@ -44,14 +43,11 @@ public final class GcCommand implements Callable<Integer> {
   }
 
   /** A table whose first job has not committed has no version, but can have garbage. */
-  private boolean hasJob(Table target) {
-    ObjectStore store = target.getStore();
-    TableLayout layout = target.getLayout();
-    return jobId == null
-        ? !store
-            .listPage(layout.getStatesPrefix(), ObjectStore.Depth.DESCENDANTS, null)
-            .objects()
-            .isEmpty()
-        : store.headObject(layout.getJobState(jobId)).isPresent();
+  private static boolean hasJob(Table target) {
+    return !target
+        .getStore()
+        .listPage(target.getLayout().getStatesPrefix(), ObjectStore.Depth.DESCENDANTS, null)
+        .objects()
+        .isEmpty();
   }
 }

@@ -48,7 +48,7 @@ class CommandLineTest {
   void collectsOnlyTableThatHasVersionOrJob() throws Exception {
     assertRefusal(installation.runCommand("gc --table uncommitted"), 2, "No table at");
     assertRefusal(
-        installation.runCommand("gc --table uncommitted --job-id first"), 2, "No table at");
+        installation.runCommand("gc --table uncommitted --job-id first"), 2, "has no job");
 
     installation
         .runCommand("run --no-commit --table uncommitted --job-id first", "--sql", "SELECT 1 AS id")
