@@ -86,6 +86,12 @@ public final class CatalogClient {
 
   private final String name;
   private final Map<String, String> properties;
+
+  /**
+   * {@link #properties} between the defaults and the overrides of the catalog's {@code v1/config}.
+   */
+  private volatile Map<String, String> configuration = Map.of();
+
   private @Nullable Connection connection;
   private final AtomicInteger connectionTimeoutCount = new AtomicInteger();
   private @Nullable RESTException lastConnectionTimeout;
@@ -127,13 +133,15 @@ public final class CatalogClient {
         .map(found -> found.config().get("token"))
         .ifPresentOrElse(token -> tableTokens.put(table, token), () -> tableTokens.remove(table));
     response
-        .map(VendedCredentials::findGrants)
+        .map(found -> VendedCredentials.findGrants(found, configuration))
         .orElse(Map.of())
         .forEach(
             (prefix, grant) -> {
               credentialRoutes.putGrant(prefix, grant, () -> findTable(table));
-              tableOfPrefix.put(prefix, table);
-              tablesWithCredentials.add(table);
+              if (grant.credentials() != null) {
+                tableOfPrefix.put(prefix, table);
+                tablesWithCredentials.add(table);
+              }
             });
     return response;
   }
@@ -367,6 +375,7 @@ public final class CatalogClient {
                 .merge(properties);
         RESTClient client = httpClient == null ? createHttpClient(merged) : httpClient;
         httpClient = client;
+        configuration = merged;
         AuthSession catalogSession = authentication.catalogSession(client, merged);
         connection =
             new Connection(

@@ -1,11 +1,14 @@
 package dev.stagewrite.core.catalog;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.SdkOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -16,7 +19,7 @@ import org.apache.iceberg.util.PropertyUtil;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
-/** Reads the S3 credentials that a catalog returns with a table. */
+/** Reads the S3 credentials and the encryption that a catalog returns with a table. */
 final class VendedCredentials {
   /** Assumed for credentials without an expiry time. It is the shortest that AWS STS issues. */
   private static final Duration DEFAULT_LIFETIME = Duration.ofMinutes(15);
@@ -32,7 +35,8 @@ final class VendedCredentials {
    * Returns the grants for the table's directories. Credentials for a wider prefix are used only
    * for those, because they may be restricted to this table.
    */
-  static Map<Location, CredentialRoutes.Grant> findGrants(LoadTableResponse response) {
+  static Map<Location, CredentialRoutes.Grant> findGrants(
+      LoadTableResponse response, Map<String, String> catalogConfiguration) {
     Map<String, String> properties = response.tableMetadata().properties();
     Map<Location, CredentialRoutes.Grant> grants = new HashMap<>();
     Stream.of(
@@ -42,14 +46,17 @@ final class VendedCredentials {
         .filter(directory -> directory != null && directory.startsWith("s3"))
         .forEach(
             directory ->
-                findGrant(response, directory)
+                findGrant(response, catalogConfiguration, directory)
                     .ifPresent(grant -> grants.put(Location.parse(directory), grant)));
     return grants;
   }
 
   private static Optional<CredentialRoutes.Grant> findGrant(
-      LoadTableResponse response, String directory) {
-    Map<String, String> settings = new HashMap<>(response.config());
+      LoadTableResponse response, Map<String, String> catalogConfiguration, String directory) {
+    Map<String, String> settings =
+        new HashMap<>(
+            PropertyUtil.filterProperties(catalogConfiguration, key -> key.startsWith("s3.sse.")));
+    settings.putAll(response.config());
     response.credentials().stream()
         .filter(credential -> (directory + "/").startsWith(credential.prefix()))
         .max(Comparator.comparingInt(credential -> credential.prefix().length()))
@@ -58,8 +65,12 @@ final class VendedCredentials {
     String accessKey = settings.get("s3.access-key-id");
     String secretKey = settings.get("s3.secret-access-key");
     String sessionToken = settings.get("s3.session-token");
+    Map<String, String> encryption = toEncryptionVariables(settings);
     if (accessKey == null || secretKey == null) {
-      return Optional.empty();
+      return encryption.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              new CredentialRoutes.Grant(null, null, null, encryption, Instant.MAX, Instant.MAX));
     }
     long nowMillis = System.currentTimeMillis();
     long expiryMillis =
@@ -72,11 +83,27 @@ final class VendedCredentials {
                 : AwsSessionCredentials.create(accessKey, secretKey, sessionToken),
             settings.get("s3.endpoint"),
             settings.getOrDefault("client.region", settings.get("s3.region")),
+            encryption,
             Instant.ofEpochMilli(
                 nowMillis
                     + Math.max((expiryMillis - nowMillis) / 2, MINIMUM_REFRESH_DELAY.toMillis())),
             settings.containsKey(EXPIRY_PROPERTY)
                 ? Instant.ofEpochMilli(expiryMillis)
                 : Instant.MAX));
+  }
+
+  private static Map<String, String> toEncryptionVariables(Map<String, String> settings) {
+    String type = settings.getOrDefault("s3.sse.type", "none");
+    String keyId = settings.getOrDefault("s3.sse.key", "");
+    return switch (type.toLowerCase(Locale.ROOT)) {
+      case "none" -> Map.of();
+      case "s3" -> SdkOptions.toEncryptionVariables("AES256", "");
+      case "kms" -> SdkOptions.toEncryptionVariables("aws:kms", keyId);
+      case "dsse-kms" -> SdkOptions.toEncryptionVariables("aws:kms:dsse", keyId);
+      default ->
+          throw StagewriteException.ofInvalidInput(
+              "The catalog requires s3.sse.type=%s, which is not supported; expected none, s3, kms or dsse-kms",
+              type);
+    };
   }
 }

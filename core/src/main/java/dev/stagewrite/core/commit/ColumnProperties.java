@@ -2,16 +2,15 @@ package dev.stagewrite.core.commit;
 
 import static org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING;
 
-import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.Schema;
@@ -33,7 +32,7 @@ final class ColumnProperties {
   /**
    * Returns the changes for a commit that sets {@code schema}; an empty value removes a property.
    */
-  static Map<String, String> listChanges(Table table, TableMetadata metadata, Schema schema) {
+  static Map<String, String> listChanges(TableMetadata metadata, Schema schema) {
     Map<String, String> changes = new TreeMap<>();
     for (String key : metadata.properties().keySet()) {
       Matcher matcher = COLUMN_PROPERTY_PATTERN.matcher(key);
@@ -45,18 +44,14 @@ final class ColumnProperties {
     }
     String mapping = metadata.properties().get(DEFAULT_NAME_MAPPING);
     if (mapping != null) {
-      updateMapping(table, metadata, schema, mapping)
+      updateMapping(metadata, schema, mapping)
           .ifPresent(json -> changes.put(DEFAULT_NAME_MAPPING, json));
     }
     return changes;
   }
 
-  /**
-   * One mapping serves all snapshots, and has one id for each name. A name therefore moves from a
-   * dropped field to its successor only in a commit that finds no imported file in any snapshot.
-   */
   private static Optional<String> updateMapping(
-      Table table, TableMetadata metadata, Schema schema, String json) {
+      TableMetadata metadata, Schema schema, String json) {
     MappedFields existing;
     try {
       existing = NameMappingParser.fromJson(json).asMappedFields();
@@ -67,51 +62,49 @@ final class ColumnProperties {
       throw e;
     }
     MappedFields current = MappingUtil.create(schema).asMappedFields();
-    MappedFields kept = addFields(existing, current, metadata.lastColumnId(), true);
-    MappedFields moved = addFields(existing, current, metadata.lastColumnId(), false);
-    return Optional.of(moved.equals(kept) || ImportedFiles.mayExist(table, metadata) ? kept : moved)
+    return Optional.of(addFields(existing, current, metadata.lastColumnId()))
         .filter(fields -> !fields.equals(existing))
         .map(fields -> NameMappingParser.toJson(NameMapping.of(fields)));
   }
 
   /**
-   * Adds the fields of {@code current} above {@code lastUsedId}, and those whose name a dropped
-   * field has. With {@code keepsNames}, a field whose name is already mapped is omitted. Otherwise
-   * it takes the name.
+   * Adds the fields of {@code current} above {@code lastUsedId}. One mapping serves all snapshots
+   * and has one id for each name, so a name that is mapped already is refused.
    */
   private static MappedFields addFields(
-      @Nullable MappedFields existing, MappedFields current, int lastUsedId, boolean keepsNames) {
-    List<MappedField> existingFields = existing == null ? List.of() : existing.fields();
-    List<MappedField> added = new ArrayList<>();
-    for (MappedField field : current.fields()) {
-      if ((existing == null || existing.field(field.id()) == null)
-          && existingFields.stream()
-              .filter(other -> !Collections.disjoint(other.names(), field.names()))
-              .findAny()
-              .map(
-                  other ->
-                      !keepsNames
-                          && (field.id() > lastUsedId
-                              || (other.id() != null && current.field(other.id()) == null)))
-              .orElse(field.id() > lastUsedId)) {
-        added.add(field);
-      }
-    }
+      @Nullable MappedFields existing, MappedFields current, int lastUsedId) {
+    List<MappedField> added =
+        current.fields().stream()
+            .filter(
+                field ->
+                    field.id() > lastUsedId
+                        && (existing == null || existing.field(field.id()) == null))
+            .toList();
     List<MappedField> fields = new ArrayList<>();
-    for (MappedField field : existingFields) {
-      Set<String> names = new TreeSet<>(field.names());
-      added.forEach(other -> names.removeAll(other.names()));
+    for (MappedField field : existing == null ? List.<MappedField>of() : existing.fields()) {
+      added.forEach(newField -> checkDistinctNames(field, newField));
       MappedField match = field.id() == null ? null : current.field(field.id());
       fields.add(
           MappedField.of(
               field.id(),
-              names,
+              field.names(),
               match == null || match.nestedMapping() == null
                   ? field.nestedMapping()
-                  : addFields(
-                      field.nestedMapping(), match.nestedMapping(), lastUsedId, keepsNames)));
+                  : addFields(field.nestedMapping(), match.nestedMapping(), lastUsedId)));
     }
     fields.addAll(added);
     return MappedFields.of(fields);
+  }
+
+  private static void checkDistinctNames(MappedField mapped, MappedField added) {
+    if (!Collections.disjoint(mapped.names(), added.names())) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "The commit is refused: it gives field %s the new fieldId=%d, but the table property %s maps that name to fieldId=%s. Either earlier or later imported files would read it wrongly. Use another name, or remove the name from that property and commit again",
+          added.names(),
+          added.id(),
+          DEFAULT_NAME_MAPPING,
+          mapped.id());
+    }
   }
 }

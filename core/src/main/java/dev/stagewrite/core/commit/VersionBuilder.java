@@ -71,7 +71,7 @@ final class VersionBuilder {
             : DefinitionChecker.reconcileSchema(job, head.metadata());
     MetadataEditor editor = new MetadataEditor(table, head);
     if (head != null && head.isInCatalog()) {
-      editor.setProperties(ColumnProperties.listChanges(table, head.metadata(), schema));
+      editor.setProperties(ColumnProperties.listChanges(head.metadata(), schema));
     }
     editor.setProperties(job.getPlan().properties());
     FileRemover remover = createRemover(job, ranges, head, schema, editor.getFormatVersion());

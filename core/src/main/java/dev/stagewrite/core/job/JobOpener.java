@@ -231,6 +231,9 @@ public final class JobOpener {
               ? " and is " + state.status()
               : ": " + DefinitionComparator.describeDifferences(job.getPlan().options(), options));
     }
+    if (table.isInCatalog() && state.result() != null) {
+      checkAncestryKnown(state.result());
+    }
     if (job != null && job.hasOutdatedQuery()) {
       if (state.status() == JobState.Status.COMMITTING) {
         return resumeJob(jobId, options, job.getStateMachine().resolveState().state());
@@ -238,6 +241,15 @@ public final class JobOpener {
       job.checkPlanVersion();
     }
     return new OpenedJob(state, job, false);
+  }
+
+  /** A repeated id must not succeed for rows that another engine may have rolled back (rule 23). */
+  private void checkAncestryKnown(CommitResult result) {
+    if (!table.loadHead().isAncestryKnown(result.version())) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' was already published as version %d of table %s, and is not published again. The retained snapshots do not show whether a rollback undid that version. If its rows are missing, use another job id",
+          result.jobId(), result.version(), table.getLocation());
+    }
   }
 
   private void checkTableUuid(String jobId, JobState state) {

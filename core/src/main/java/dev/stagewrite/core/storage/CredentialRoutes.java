@@ -1,5 +1,7 @@
 package dev.stagewrite.core.storage;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /**
- * The S3 prefixes that have credentials of their own, such as those that a catalog vends.
- * Thread-safe.
+ * The S3 prefixes that have credentials or encryption of their own, such as those that a catalog
+ * vends. Thread-safe.
  */
 public final class CredentialRoutes {
   private final Map<Location, Route> routes = new ConcurrentHashMap<>();
@@ -17,17 +19,25 @@ public final class CredentialRoutes {
   /**
    * Access to the objects below one prefix.
    *
+   * @param credentials null for the process's own
    * @param endpoint null for the process's own endpoint
    * @param region null for the process's own region
+   * @param encryptionVariables replace the process's own variables of the same names
    * @param refreshTime when new credentials are requested
    * @param expiryTime {@link Instant#MAX} if unknown
    */
   public record Grant(
-      AwsCredentials credentials,
+      @Nullable AwsCredentials credentials,
       @Nullable String endpoint,
       @Nullable String region,
+      Map<String, String> encryptionVariables,
       Instant refreshTime,
       Instant expiryTime) {
+    private boolean canShareClient(Grant other) {
+      return (credentials == null) == (other.credentials == null)
+          && encryptionVariables.equals(other.encryptionVariables);
+    }
+
     private boolean hasOwnEndpoint(Map<String, String> variables) {
       return endpoint == null
           || S3Settings.fromVariables(variables, () -> credentials)
@@ -41,11 +51,14 @@ public final class CredentialRoutes {
     }
   }
 
+  /** A store, and the grant from which it took its settings. */
+  private record Client(ObjectStore store, Grant firstGrant) {}
+
   /** One prefix. Its client is kept when its credentials change. */
   static final class Route {
     private volatile Runnable refresher;
     private volatile Grant grant;
-    private volatile @Nullable ObjectStore store;
+    private volatile @Nullable Client client;
 
     /** An expired grant that the refresher did not renew. */
     private volatile @Nullable Grant disabledGrant;
@@ -61,9 +74,11 @@ public final class CredentialRoutes {
      * not renewed.
      */
     @Nullable ObjectStore getStore(Map<String, String> variables) {
-      ObjectStore current = store;
-      return current != null && Instant.now().isBefore(grant.refreshTime())
-          ? current
+      Client current = client;
+      return current != null
+              && current.firstGrant().canShareClient(grant)
+              && Instant.now().isBefore(grant.refreshTime())
+          ? current.store()
           : refreshStore(variables);
     }
 
@@ -87,9 +102,10 @@ public final class CredentialRoutes {
           return null;
         }
       }
-      if (store == null) {
+      if (client == null || !client.firstGrant().canShareClient(grant)) {
         Map<String, String> settings = new HashMap<>(variables);
         Grant first = grant;
+        settings.putAll(first.encryptionVariables());
         if (first.endpoint() != null) {
           settings.remove("STAGEWRITE_S3_ENDPOINTS");
           settings.put("AWS_ENDPOINT_URL_S3", first.endpoint());
@@ -97,11 +113,14 @@ public final class CredentialRoutes {
         if (first.region() != null) {
           settings.put("AWS_REGION", first.region());
         }
-        store =
-            ObjectStores.createS3Store(
-                settings, S3Settings.fromVariables(settings, () -> grant.credentials()));
+        S3Settings s3Settings =
+            first.credentials() == null
+                ? S3Settings.fromVariables(settings)
+                : S3Settings.fromVariables(
+                    settings, () -> requireNonNullElse(grant.credentials(), first.credentials()));
+        client = new Client(ObjectStores.createS3Store(settings, s3Settings), first);
       }
-      return store;
+      return client.store();
     }
   }
 

@@ -38,6 +38,11 @@ public record SdkOptions(
         kmsKeyId);
   }
 
+  /** Returns the variables that select {@code encryption}. An empty {@code kmsKeyId} is none. */
+  public static Map<String, String> toEncryptionVariables(String encryption, String kmsKeyId) {
+    return Map.of("STAGEWRITE_S3_ENCRYPTION", encryption, "STAGEWRITE_S3_KMS_KEY_ID", kmsKeyId);
+  }
+
   private static boolean readBoolean(
       Map<String, String> variables, String name, boolean defaultValue) {
     String text = S3Settings.findVariable(variables, name).orElse(Boolean.toString(defaultValue));

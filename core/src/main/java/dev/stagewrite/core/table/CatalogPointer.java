@@ -130,6 +130,7 @@ public final class CatalogPointer implements VersionPointer {
       client.createTable(name, spec, Map.of("format-version", String.valueOf(formatVersion)));
     }
     TableMetadata metadata = head.orElseGet(this::loadHead).metadata();
+    FieldIdChecker.checkFieldIds(environment.store(), name, metadata);
     Optional<String> reason = findRefusalReason(metadata);
     if (reason.isPresent()) {
       throw StagewriteException.ofInvalidInput(
@@ -150,8 +151,7 @@ public final class CatalogPointer implements VersionPointer {
     if (known != null && metadata.filter(found -> found.uuid().equals(known.uuid())).isEmpty()) {
       throw describeReplacement(known.uuid());
     }
-    Optional<TableHead> head =
-        metadata.map(found -> TableHead.ofCatalog(found, new StoreFileIo(environment.store())));
+    Optional<TableHead> head = metadata.map(TableHead::ofCatalog);
     head.ifPresent(found -> knownHead = found);
     return head;
   }
@@ -279,18 +279,8 @@ public final class CatalogPointer implements VersionPointer {
             .anyMatch(entry -> metadata.snapshot(entry.snapshotId()) == null)) {
       return Optional.of("its catalog does not return all snapshots");
     }
-    Optional<StagewriteException> failure =
-        sendRequest(
-            CatalogRequests.buildFence(metadata, metadata.lastSequenceNumber(), environment));
-    if (failure.isEmpty()) {
-      return Optional.of(
-          "its catalog accepts a sequence number twice, so a resent commit could be applied twice");
-    }
-    if (failure.get().getCode() == ErrorCode.INVALID_INPUT
-        || failure.get().getCode() == ErrorCode.STORE_UNAVAILABLE) {
-      throw failure.get();
-    }
-    return Optional.empty();
+    return new CatalogProbe(environment, this::sendRequest, () -> loadHead().metadata())
+        .findRefusalReason(metadata);
   }
 
   private Optional<StagewriteException> sendRequest(UpdateTableRequest request) {

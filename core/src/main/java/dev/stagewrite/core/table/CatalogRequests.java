@@ -56,11 +56,17 @@ final class CatalogRequests {
     if (!removedKeys.isEmpty()) {
       updates.add(new MetadataUpdate.RemoveProperties(removedKeys));
     }
+    UpdateRequirement branchRequirement =
+        new UpdateRequirement.AssertRefSnapshotID(
+            SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId());
     return new UpdateTableRequest(
         List.of(
             new UpdateRequirement.AssertTableUUID(base.uuid()),
-            new UpdateRequirement.AssertRefSnapshotID(
-                SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()),
+            branchRequirement,
+            // Polaris can undo compactions, and lower the last sequence number, to apply an
+            // outdated
+            // request. It never does so for a request with two requirements on refs.
+            branchRequirement,
             new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()),
             new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()),
             new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()),
@@ -77,7 +83,11 @@ final class CatalogRequests {
         Json.MAPPER
             .createObjectNode()
             .put("snapshot-id", snapshotId)
-            .put("parent-snapshot-id", snapshotId - 1)
+            .put(
+                "parent-snapshot-id",
+                metadata.currentSnapshot() == null
+                    ? snapshotId - 1
+                    : metadata.currentSnapshot().snapshotId())
             .put("sequence-number", sequenceNumber)
             .put(
                 "timestamp-ms",

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +38,12 @@ public final class MetadataEditor {
   private final ObjectNode root;
   private final long timestampMillis;
   private final long firstRowId;
-  private final BitSet rolledBackVersions;
+  private final Map<String, String> ancestrySummary;
 
   /** Starts from {@code base}, or from an empty table if it is null. */
   public MetadataEditor(Table table, @Nullable TableHead base) {
     long nowMillis = table.getEnvironment().clock().millis();
-    rolledBackVersions = base == null ? new BitSet() : base.getRolledBackVersions();
+    ancestrySummary = base == null ? Map.of() : base.summarizeAncestry();
     if (base == null) {
       timestampMillis = nowMillis;
       root =
@@ -244,11 +243,7 @@ public final class MetadataEditor {
     summary.forEach(properties::put);
     properties.put(TableHead.SPEC_ID_PROPERTY, root.get("default-spec-id").asText());
     properties.put(SORT_ORDER_ID_PROPERTY, root.get("default-sort-order-id").asText());
-    if (!rolledBackVersions.isEmpty()) {
-      properties.put(
-          TableHead.ROLLED_BACK_PROPERTY,
-          Intervals.formatIndexes(rolledBackVersions, Integer.MAX_VALUE));
-    }
+    ancestrySummary.forEach(properties::put);
     root.put("last-sequence-number", sequenceNumber);
     setCurrentSnapshot(snapshotId);
   }

@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -14,7 +15,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +23,13 @@ import org.jspecify.annotations.Nullable;
  * @param pointerValue such as {@code 00007-<uuid>}
  * @param hasPointerRecord whether the pointer record of this number existed (rule 25)
  * @param hasChecksum false if release 0.1.0, which creates no pointer records, wrote the metadata
- * @param catalogFileIo reads the manifest lists of a catalog table; null for any other
  */
 public record TableHead(
     String pointerValue,
     String pointerEtag,
     TableMetadata metadata,
     boolean hasPointerRecord,
-    boolean hasChecksum,
-    @Nullable FileIO catalogFileIo) {
+    boolean hasChecksum) {
   /** The snapshot summary property that names the job. */
   public static final String JOB_ID_PROPERTY = "stagewrite.job-id";
 
@@ -51,21 +49,11 @@ public record TableHead(
   private static final Pattern POINTER_PATTERN =
       Pattern.compile("([0-9]{5,18})-([0-9a-f-]{36})(-c|-w[0-9]{1,9})?");
 
-  /** Creates the head of a table outside a catalog. */
-  public TableHead(
-      String pointerValue,
-      String pointerEtag,
-      TableMetadata metadata,
-      boolean hasPointerRecord,
-      boolean hasChecksum) {
-    this(pointerValue, pointerEtag, metadata, hasPointerRecord, hasChecksum, null);
-  }
-
   /**
    * Returns the head of a catalog table, which has no pointer value and needs no pointer record.
    */
-  static TableHead ofCatalog(TableMetadata metadata, FileIO fileIo) {
-    return new TableHead("", "", metadata, true, true, fileIo);
+  static TableHead ofCatalog(TableMetadata metadata) {
+    return new TableHead("", "", metadata, true, true);
   }
 
   public boolean isInCatalog() {
@@ -140,22 +128,38 @@ public record TableHead(
         .toList();
   }
 
-  /** Returns whether a rollback undid {@code version}, which need not be retained. */
+  /** Returns whether a rollback undid {@code version}. Only in a catalog must it be retained. */
   public boolean isRolledBack(long version) {
-    return (catalogFileIo != null
-            ? new CatalogAncestry(metadata, catalogFileIo).findRolledBackVersions()
-            : getRolledBackVersions())
-        .get(Math.toIntExact(version));
+    return isInCatalog()
+        ? findSnapshot(version).filter(AncestorVersions.of(metadata)::isRolledBack).isPresent()
+        : getRolledBackVersions().get(Math.toIntExact(version));
+  }
+
+  /** Returns false if expiry in a catalog has removed the evidence for {@link #isRolledBack}. */
+  public boolean isAncestryKnown(long version) {
+    return !isInCatalog()
+        || AncestorVersions.of(metadata).versions().get(Math.toIntExact(version))
+        || isRolledBack(version);
+  }
+
+  /** Returns the summary properties with which the next snapshot keeps the ancestry past expiry. */
+  Map<String, String> summarizeAncestry() {
+    BitSet versions =
+        isInCatalog()
+            ? AncestorVersions.of(metadata).selectVersionsToRecord()
+            : getRolledBackVersions();
+    return versions.isEmpty()
+        ? Map.of()
+        : Map.of(
+            isInCatalog() ? AncestorVersions.PROPERTY : ROLLED_BACK_PROPERTY,
+            Intervals.formatIndexes(versions, Integer.MAX_VALUE));
   }
 
   /**
    * Returns the versions that were undone when the current version was committed, and all later
    * ones.
    */
-  BitSet getRolledBackVersions() {
-    if (catalogFileIo != null) {
-      return new CatalogAncestry(metadata, catalogFileIo).selectVersionsToRecord();
-    }
+  private BitSet getRolledBackVersions() {
     BitSet versions =
         Intervals.parseIndexes(
             metadata.currentSnapshot().summary().getOrDefault(ROLLED_BACK_PROPERTY, ""));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.stagewrite.core.ErrorCode;
@@ -26,6 +27,8 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** The access rules that a catalog can return with a table. */
@@ -35,9 +38,12 @@ class CatalogResponseTest {
 
   private final List<String> commitAuthorizations = new CopyOnWriteArrayList<>();
   private final List<String> requestPaths = new CopyOnWriteArrayList<>();
+  private final List<String> uploadEncryptions = new CopyOnWriteArrayList<>();
+  private volatile String defaults = "{}";
   private volatile String otherFields = "";
   private volatile boolean isBusy;
   private HttpServer server;
+  private Catalogs catalogs;
   private CatalogClient client;
 
   @BeforeEach
@@ -45,14 +51,14 @@ class CatalogResponseTest {
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext("/", this::handleRequest);
     server.start();
-    client =
+    catalogs =
         Catalogs.of(
-                Map.of(
-                    "lake.uri",
-                    "http://127.0.0.1:" + server.getAddress().getPort(),
-                    "lake.token",
-                    "catalog-token"))
-            .getClient(TABLE);
+            Map.of(
+                "lake.uri",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "lake.token",
+                "catalog-token"));
+    client = catalogs.getClient(TABLE);
   }
 
   @AfterEach
@@ -93,6 +99,7 @@ class CatalogResponseTest {
             AwsBasicCredentials.create("key", "secret"),
             "http://127.0.0.1:" + server.getAddress().getPort(),
             "us-east-1",
+            Map.of(),
             Instant.EPOCH,
             Instant.MAX);
     List<String> loadedNames = new ArrayList<>();
@@ -118,9 +125,63 @@ class CatalogResponseTest {
     assertThat(requestPaths).containsExactly("/v1/namespaces/billing/tables/invoices");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",\"s3.access-key-id\":\"key\",\"s3.secret-access-key\":\"secret\""})
+  void uploadsWithEncryptionOfCatalogOrTable(String vendedCredentials) {
+    ObjectStore store =
+        ObjectStores.fromVariables(
+            Map.of(
+                "AWS_ENDPOINT_URL_S3",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "AWS_REGION",
+                "us-east-1",
+                "AWS_ACCESS_KEY_ID",
+                "own",
+                "AWS_SECRET_ACCESS_KEY",
+                "own",
+                "STAGEWRITE_S3_KMS_KEY_ID",
+                "own-key"),
+            catalogs.getCredentialRoutes());
+    defaults = "{\"s3.sse.type\":\"kms\",\"s3.sse.key\":\"catalog-key\"}";
+
+    for (String setting :
+        List.of("\"other\":\"\"", "\"s3.sse.key\":\"table-key\"", "\"s3.sse.type\":\"s3\"")) {
+      otherFields = ",\"config\":{" + setting + vendedCredentials + "}";
+      client.findTable(TABLE);
+      store.putObject(
+          TestTable.LOCATION.resolve("file"), Payload.of(new byte[1]), WriteCondition.NONE);
+    }
+
+    assertThat(uploadEncryptions)
+        .containsExactly("aws:kms catalog-key", "aws:kms table-key", "AES256 null");
+  }
+
+  @Test
+  void refusesEncryptionWithCustomerKey() {
+    otherFields = ",\"config\":{\"s3.sse.type\":\"custom\"}";
+
+    assertFailure(() -> client.findTable(TABLE), ErrorCode.INVALID_INPUT, "s3.sse.type=custom");
+  }
+
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       requestPaths.add(exchange.getRequestURI().getPath());
+      if (exchange.getRequestURI().toString().matches(".*(\\.probe-|\\?delete).*")) {
+        exchange.getRequestBody().readAllBytes();
+        exchange.sendResponseHeaders(412, -1);
+        return;
+      }
+      if (exchange.getRequestMethod().equals("PUT")) {
+        Headers headers = exchange.getRequestHeaders();
+        uploadEncryptions.add(
+            headers.getFirst("x-amz-server-side-encryption")
+                + " "
+                + headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"));
+        exchange.getRequestBody().readAllBytes();
+        exchange.getResponseHeaders().add("ETag", "\"etag\"");
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      }
       boolean isCommit = exchange.getRequestMethod().equals("POST");
       if (isCommit) {
         commitAuthorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
@@ -130,7 +191,7 @@ class CatalogResponseTest {
               TestTable.SCHEMA, PartitionSpec.unpartitioned(), TestTable.LOCATION.uri(), Map.of());
       byte[] body =
           (exchange.getRequestURI().getPath().endsWith("/config")
-                  ? "{\"defaults\":{},\"overrides\":{}}"
+                  ? "{\"defaults\":" + defaults + ",\"overrides\":{}}"
                   : "{\"metadata\":" + TableMetadataParser.toJson(metadata) + otherFields + "}")
               .getBytes(UTF_8);
       exchange.getResponseHeaders().add("Retry-After", "3600");

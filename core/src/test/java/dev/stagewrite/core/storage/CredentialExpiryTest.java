@@ -85,7 +85,12 @@ class CredentialExpiryTest {
     routes.putGrant(
         Location.parse(tableLocation),
         new CredentialRoutes.Grant(
-            AwsBasicCredentials.create("vended", "secret"), null, null, Instant.EPOCH, Instant.MAX),
+            AwsBasicCredentials.create("vended", "secret"),
+            null,
+            null,
+            Map.of(),
+            Instant.EPOCH,
+            Instant.MAX),
         () -> {});
 
     createStore(getEndpoint(), routes).headObject(FILE);

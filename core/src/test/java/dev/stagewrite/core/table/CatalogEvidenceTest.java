@@ -3,6 +3,7 @@ package dev.stagewrite.core.table;
 import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
@@ -14,9 +15,17 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +48,7 @@ class CatalogEvidenceTest {
   }
 
   @Test
-  void jobStaysRolledBackAfterExpiry() {
+  void onlyRecordedAncestorsAreKnownAfterExpiry() {
     rollBackSecondJob();
     engine.expireVersion(1);
     engine.expireVersion(2);
@@ -47,8 +56,8 @@ class CatalogEvidenceTest {
     engine.expireVersion(3);
 
     assertThat(List.of(1, 2, 3))
-        .map(fixture.table.loadHead()::isRolledBack)
-        .containsExactly(false, true, false);
+        .map(fixture.table.loadHead()::isAncestryKnown)
+        .containsExactly(true, false, true);
   }
 
   @Test
@@ -94,6 +103,82 @@ class CatalogEvidenceTest {
 
     catalog.fault = TestCatalog.NO_FAULT;
     assertThat(fixture.readVersion(1)).containsExactly("a");
+  }
+
+  @Test
+  void refusalWithAnotherCauseIsNoProofThatSequenceNumbersAreChecked() {
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null) {
+            throw new CommitFailedException("The manifest list does not exist");
+          }
+          return handler.get();
+        };
+
+    assertFailure(
+        () -> fixture.openJob("job", APPEND, 1),
+        ErrorCode.INVALID_INPUT,
+        "could not be cancelled",
+        "The manifest list does not exist");
+  }
+
+  @Test
+  void catalogThatChecksParentsAndNamesNoCauseIsProvedByValidFence() {
+    long parentId = fixture.table.loadHead().getSnapshot(null).snapshotId();
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() instanceof UpdateTableRequest commit
+              && commit.updates().get(0) instanceof MetadataUpdate.AddSnapshot added
+              && added.snapshot().parentId() != parentId) {
+            throw new CommitFailedException("Unknown parent");
+          }
+          return handler.get();
+        };
+    catalog.hidesErrorMessages = true;
+
+    assertThat(fixture.commitJob("job", APPEND, "b").version()).as("the fence used 2").isEqualTo(3);
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  @Test
+  void commitHasTwoRefRequirementsSoThatNoCompactionIsUndoneForIt() {
+    Committer committer = new Committer(fixture.stageJob("job", APPEND, "b"));
+    List<UpdateRequirement> requirements = new CopyOnWriteArrayList<>();
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() instanceof UpdateTableRequest commit) {
+            requirements.addAll(commit.requirements());
+          }
+          return handler.get();
+        };
+
+    committer.commitJob();
+
+    assertThat(requirements)
+        .filteredOn(UpdateRequirement.AssertRefSnapshotID.class::isInstance)
+        .hasSize(2);
+  }
+
+  @Test
+  void fieldIdsThatDifferFromMetadataFileAreRefused() {
+    Schema schema =
+        new Schema(
+            Types.NestedField.optional(
+                1, "ports", Types.ListType.ofOptional(2, Types.StringType.get())));
+    new Committer(fixture.openJob("nested", OVERWRITE, schema, 0)).commitJob();
+    TableMetadata metadata = fixture.table.loadHead().metadata();
+    Location file = Location.parse(metadata.metadataFileLocation());
+    String json = TableMetadataParser.toJson(metadata);
+
+    fixture.table.writeFile(file, json.getBytes(UTF_8));
+    fixture.openJob("accepted", APPEND, schema, 0);
+
+    fixture.table.writeFile(
+        file, json.replace("\"element-id\":", "\"element-id\":1").getBytes(UTF_8));
+    assertFailure(
+        () -> fixture.openJob("refused", APPEND, schema, 0),
+        ErrorCode.CORRUPT_DATA,
+        "'ports.element'");
   }
 
   private void rollBackSecondJob() {

@@ -89,22 +89,18 @@ class CatalogExpiryTest {
   }
 
   @Test
-  void rollbackIsKnownFromManifestOfExpiredParent() {
+  void idIsRefusedIfExpiryHidesWhetherItWasRolledBack() {
     fixture.commitJob("undone", APPEND, "b");
     engine.rollBack(1);
     engine.appendRow("c");
-    engine.expireVersion(1);
-    engine.expireVersion(2);
-    assertThat(List.of(1L, 2L, 3L))
-        .filteredOn(fixture.table.loadHead()::isRolledBack)
-        .containsExactly(2L);
+    engine.appendRow("d");
+    List.of(1, 2, 3).forEach(engine::expireVersion);
 
-    fixture.commitJob("later", APPEND, "d");
-    engine.expireVersion(3);
-
-    assertThat(List.of(1L, 2L, 3L))
-        .filteredOn(fixture.table.loadHead()::isRolledBack)
-        .containsExactly(2L);
+    assertFailure(
+        () -> fixture.openJob("undone", APPEND, 1),
+        ErrorCode.INVALID_INPUT,
+        "already published as version 2");
+    assertThat(fixture.readRows()).containsExactly("a", "c", "d");
   }
 
   @Test

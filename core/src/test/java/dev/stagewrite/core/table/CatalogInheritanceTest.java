@@ -240,7 +240,7 @@ class CatalogInheritanceTest {
             "full"));
     Schema schema =
         new Schema(
-            Types.NestedField.optional(1, "amount", Types.StringType.get()),
+            Types.NestedField.optional(1, "amount", Types.IntegerType.get()),
             Types.NestedField.optional(2, "fee", Types.IntegerType.get()));
 
     new Committer(fixture.openJob("job", WriteMode.OVERWRITE, schema, 0)).commitJob();
@@ -249,33 +249,8 @@ class CatalogInheritanceTest {
     NameMapping mapping = NameMappingParser.fromJson(properties.get("schema.name-mapping.default"));
     assertThat(List.of("region", "amount", "fee"))
         .map(name -> mapping.asMappedFields().id(name))
-        .containsExactly(1, 3, 4);
+        .containsExactly(1, 2, 3);
     assertThat(properties).doesNotContainKey("write.metadata.metrics.column.region");
-  }
-
-  @Test
-  void retypedColumnKeepsNameMappingOfEarlierVersions() {
-    catalog.backend.createTable(
-        INVOICES,
-        TestTable.SCHEMA,
-        PartitionSpec.unpartitioned(),
-        Map.of(
-            "schema.name-mapping.default",
-            NameMappingParser.toJson(MappingUtil.create(TestTable.SCHEMA))));
-    engine.appendRow("a");
-    Schema schema =
-        new Schema(
-            Types.NestedField.optional(1, "amount", Types.StringType.get()),
-            Types.NestedField.optional(2, "fee", Types.IntegerType.get()));
-
-    new Committer(fixture.openJob("job", WriteMode.OVERWRITE, schema, 0)).commitJob();
-
-    NameMapping mapping =
-        NameMappingParser.fromJson(
-            fixture.table.loadHead().metadata().properties().get("schema.name-mapping.default"));
-    assertThat(List.of("region", "amount", "fee"))
-        .map(name -> mapping.asMappedFields().id(name))
-        .containsExactly(1, 2, 4);
   }
 
   private List<String> listManifestPaths() {

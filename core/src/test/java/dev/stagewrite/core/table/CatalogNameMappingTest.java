@@ -2,14 +2,15 @@ package dev.stagewrite.core.table;
 
 import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
-import java.io.IOException;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A name is mapped to its current field, unless an imported file needs the earlier one. */
+/** A commit never gives a mapped name a new field id. */
 class CatalogNameMappingTest {
   private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
   private static final String PROPERTY = "schema.name-mapping.default";
@@ -46,47 +47,22 @@ class CatalogNameMappingTest {
   }
 
   @Test
-  void retypedColumnTakesNameIfAllFilesHaveFieldIds() throws IOException {
-    engine.addParquetFile(true);
+  void retypedColumnIsRefusedUntilItsNameIsUnmapped() {
+    assertFailure(this::retypeAmount, ErrorCode.CONFLICT, "[amount]", "fieldId=3", PROPERTY);
+    assertThat(getMappedId()).isEqualTo(2);
 
+    engine.changeTable(table -> table.updateProperties().set(PROPERTY, "[]").commit());
     retypeAmount();
 
     assertThat(getMappedId()).isEqualTo(3);
   }
 
   @Test
-  void retypedColumnTakesNameOnceImportedFileHasExpired() throws IOException {
-    engine.addParquetFile(false);
-    retypeAmount();
-    appendNothing("before-expiry");
-    assertThat(getMappedId()).isEqualTo(2);
-    engine.expireVersion(2);
-
-    appendNothing("after-expiry");
-
-    assertThat(getMappedId()).isEqualTo(3);
-  }
-
-  @Test
-  void columnThatIsAddedAgainTakesName() {
+  void columnThatIsAddedAgainIsRefused() {
     engine.changeTable(table -> table.updateSchema().deleteColumn("amount").commit());
 
-    fixture.commitJob("add", APPEND, "b");
-
-    assertThat(getMappedId()).isEqualTo(3);
-  }
-
-  @Test
-  void columnThatIsAddedAgainDoesNotReadDroppedValuesOfImportedFile() throws IOException {
-    engine.addParquetFile(false);
-    engine.changeTable(table -> table.updateSchema().deleteColumn("amount").commit());
-    fixture.commitJob("add", APPEND, "b");
-    engine.expireVersion(1);
-    engine.expireVersion(2);
-
-    appendNothing("after-expiry");
-
-    assertThat(getMappedId()).isEqualTo(2);
+    assertFailure(() -> fixture.commitJob("add", APPEND, "b"), ErrorCode.CONFLICT, PROPERTY);
+    assertThat(fixture.readRows()).containsExactly("a");
   }
 
   @Test

@@ -1,18 +1,13 @@
 package dev.stagewrite.core.table;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -22,10 +17,6 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
-import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Type;
-import org.apache.parquet.format.Util;
 
 /** Changes a catalog table with Iceberg's own API, as Spark or Trino would. */
 record OtherEngine(TestCatalog catalog, TestTable fixture, TableIdentifier identifier) {
@@ -63,32 +54,6 @@ record OtherEngine(TestCatalog catalog, TestTable fixture, TableIdentifier ident
                       .build())
               .commit();
         });
-  }
-
-  /** Adds a file that has only a footer. An imported file has no field ids. */
-  void addParquetFile(boolean hasFieldIds) throws IOException {
-    SchemaElement column = new SchemaElement("amount").setType(Type.INT32).setField_id(2);
-    column.setField_idIsSet(hasFieldIds);
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
-    Util.writeFileMetaData(
-        new FileMetaData(
-            1, List.of(new SchemaElement("table").setNum_children(1), column), 0, List.of()),
-        file);
-    file.write(ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(file.size()).array());
-    file.write("PAR1".getBytes(US_ASCII));
-    Location location = TestTable.LOCATION.resolve("added.parquet");
-    fixture.table.writeFile(location, file.toByteArray());
-    changeTable(
-        table ->
-            table
-                .newFastAppend()
-                .appendFile(
-                    DataFiles.builder(table.spec())
-                        .withPath(location.uri())
-                        .withFileSizeInBytes(file.size())
-                        .withRecordCount(1)
-                        .build())
-                .commit());
   }
 
   /** In a partitioned table, {@code dataFile} must be in the partition eu. */

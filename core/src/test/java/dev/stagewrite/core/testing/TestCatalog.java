@@ -35,6 +35,7 @@ public final class TestCatalog implements AutoCloseable {
 
   public final InMemoryCatalog backend = new InMemoryCatalog();
   public volatile Fault fault = NO_FAULT;
+  public volatile boolean hidesErrorMessages;
   private final Server server = new Server(new InetSocketAddress("127.0.0.1", 0));
   private final Location warehouse;
 
@@ -119,7 +120,15 @@ public final class TestCatalog implements AutoCloseable {
       } catch (RuntimeException e) {
         ErrorResponse.Builder injected = ErrorResponse.builder();
         configureResponseFromException(e, injected);
-        errorHandler.accept(error.get() != null ? error.get() : injected.build());
+        ErrorResponse response = error.get() != null ? error.get() : injected.build();
+        errorHandler.accept(
+            hidesErrorMessages
+                ? ErrorResponse.builder()
+                    .responseCode(response.code())
+                    .withType(response.type())
+                    .withMessage("Refused")
+                    .build()
+                : response);
         throw new RESTException(e, "The error response was sent");
       }
     }

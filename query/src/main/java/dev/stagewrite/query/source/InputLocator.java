@@ -9,6 +9,7 @@ import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.S3Settings;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.FieldIdChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableIdentity;
@@ -169,15 +170,19 @@ public final class InputLocator {
   }
 
   private TableMetadata loadCatalogTable(String name, Location location) {
-    return environment
-        .catalogs()
-        .getClient(location)
-        .findTable(location)
-        .orElseThrow(
-            () ->
-                StagewriteException.ofInvalidInput(
-                    "Input '%s' is the table %s, which its catalog does not have", name, location))
-        .tableMetadata();
+    TableMetadata metadata =
+        environment
+            .catalogs()
+            .getClient(location)
+            .findTable(location)
+            .orElseThrow(
+                () ->
+                    StagewriteException.ofInvalidInput(
+                        "Input '%s' is the table %s, which its catalog does not have",
+                        name, location))
+            .tableMetadata();
+    FieldIdChecker.checkFieldIds(environment.store(), location, metadata);
+    return metadata;
   }
 
   /** Returns the result of {@code request}, which starts at once if {@code isEager}. */
