@@ -36,6 +36,13 @@ class RepeatedJobTest {
     assertThat(sumRates()).isEqualTo(55);
 
     writeRates("a.csv", "A,444");
+    assertThat(List.of(runJob(2, "nightly"), runJob(2, "nightly", "--restart")))
+        .allSatisfy(
+            refusal -> assertThat(refusal.get("message").asText()).contains("a.csv", "version 2"));
+    assertThat(runCommand(0, "job", "commit", "--job-id=nightly").get("version").asInt())
+        .isEqualTo(2);
+
+    writeRates("a.csv", "A,22\nB,33");
     assertThat(
             List.of(
                 runJob(0, "nightly"),
