@@ -32,7 +32,7 @@ if not IS_CONTROL:
     run_checked(*ARGUMENTS, "--no-commit", environment=cluster.environment)
 run_checked(*ARGUMENTS, environment=cluster.environment)
 status, text = cluster.coordinator.send_request(
-    "POST", "/api/v1/profile", {"table": TABLE, "jobId": "nightly"}
+    "POST", "/api/v2/profile", {"table": TABLE, "jobId": "nightly"}
 )
 require_setup(status == 200, f"the profile request has status={status}: {text}")
 row_count = int(json.loads(text)["stages"][0]["rowCount"])

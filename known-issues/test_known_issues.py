@@ -77,7 +77,7 @@ def runs(request: pytest.FixtureRequest) -> Iterator[Runs]:
             marks=pytest.mark.xfail(
                 raises=KnownFailure,
                 strict=name not in ISSUES["races"],
-                reason="if it is fixed, remove it from known-issues/ and README.md",
+                reason="if it is fixed, remove it from here and the docs",
             ),
         )
         for name in FAILURE_PATTERNS
