@@ -4,14 +4,12 @@ import dataclasses
 import json
 import os
 import subprocess
-import sys
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from support.scenario import (
-    IS_CONTROL,
     ROOT,
     SETUP_TIMEOUT_SECONDS,
     directory,
@@ -110,18 +108,6 @@ def run_checked(
 ) -> Any:
     """Return the JSON result of a setup command, which must succeed."""
     outcome = run_command(*arguments, environment=environment, launcher=launcher)
-    require_setup(outcome.exit_code == 0, f"{arguments[:2]} has {outcome}")
-    return outcome.result
-
-
-def run_unless_refused(
-    *arguments: object, environment: Environment | None = None
-) -> Any:
-    """Return the JSON result. A refusal is a fix too, so it ends the script as passed."""
-    outcome = run_command(*arguments, environment=environment)
-    if outcome.exit_code in (2, 7) and not IS_CONTROL:
-        print(f"refused: {outcome.error}")
-        sys.exit(0)
     require_setup(outcome.exit_code == 0, f"{arguments[:2]} has {outcome}")
     return outcome.result
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from support.commands import Environment
 from support.nodes import Node
-from support.scenario import directory, require_setup, wait_until
+from support.scenario import directory
 
 THREAD_LIMIT_SOURCE = """
 #include <dlfcn.h>
@@ -35,21 +35,6 @@ def compile_library(source: str) -> Path:
 def set_thread_limit(thread_limit: int) -> None:
     """The size of the file is the limit."""
     THREAD_LIMIT_PATH.write_bytes(bytes(thread_limit))
-
-
-def restart_with_thread_limit(coordinator: Node) -> None:
-    """Make thread creation fail above set_thread_limit's value, as a container's pids limit does."""
-    coordinator.kill_process()
-    inject_library(
-        coordinator, THREAD_LIMIT_SOURCE, {"THREAD_LIMIT_FILE": str(THREAD_LIMIT_PATH)}
-    )
-    coordinator.start_process()
-    require_setup(
-        wait_until(
-            lambda: '"active"' in coordinator.send_request("GET", "/_admin/health")[1]
-        ),
-        "the coordinator is not active",
-    )
 
 
 def inject_library(node: Node, source: str, variables: Environment) -> None:
