@@ -37,7 +37,7 @@ public final class PointerHistory {
     if (table.isInCatalog() || head.filter(TableHead::hasChecksum).isPresent()) {
       return;
     }
-    long number = head.map(TableHead::getNumber).orElse(0L);
+    long number = table.getLastNumber(head.orElse(null));
     NavigableMap<Long, List<String>> laterValues;
     try {
       laterValues = listValues().tailMap(number, false);
@@ -55,7 +55,7 @@ public final class PointerHistory {
     if (!laterValues.isEmpty()
         && (laterValues.lastKey() > number + 1
             || laterValues.lastEntry().getValue().stream().anyMatch(this::isCommitted))
-        && table.findHead().map(TableHead::getNumber).orElse(0L) == number) {
+        && table.getLastNumber(table.findHead().orElse(null)) == number) {
       throw table.describeContradiction(
           "the version pointer is "
               + head.map(found -> "at " + found.pointerValue()).orElse("missing")

@@ -55,7 +55,7 @@ final class DiscardedHistory {
     }
   }
 
-  private static Optional<TableHead> findIntactHead(Table table, String value) {
+  static Optional<TableHead> findIntactHead(Table table, String value) {
     try {
       return new PointerHistory(table).findHead(value);
     } catch (StagewriteException e) {

@@ -7,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.Tombstone;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,7 +20,8 @@ import java.util.regex.Pattern;
 final class ForeignMetadata {
   /** Outside a catalog, every metadata file of every release names such a manifest list. */
   private static final Pattern OWN_MANIFEST_LIST_PATTERN =
-      Pattern.compile("/metadata/[^/\"]+/snap-[0-9]+\\.avro\"");
+      Pattern.compile(
+          "/metadata/[^/\"]+/snap-[0-9]+" + Tombstone.NAME_SUFFIX_PATTERN + "\\.avro\"");
 
   private ForeignMetadata() {}
 

@@ -31,12 +31,12 @@ record StateCopier(
     Map<String, JobState> states,
     Map<String, JobState> targetStates) {
   /**
-   * Writes what is true of the target whether or not its pointer moves to {@code head}.
+   * Writes what is true of the target whether or not its pointer moves to {@code pointerValue}.
    *
    * @param lastTargetVersion the target's highest version number, or 0 for a new table
    * @return the second copies that were written with that pointer update as their intent
    */
-  Map<Location, JobState> prepareUpdate(long lastTargetVersion) {
+  Map<Location, JobState> prepareUpdate(String pointerValue, long lastTargetVersion) {
     Set<String> existingNames =
         TableCopier.listNames(target, target.getLayout().getExpiredStatesPrefix());
     Map<Location, JobState> pendingCopies = new ConcurrentHashMap<>();
@@ -44,7 +44,7 @@ record StateCopier(
         (copy, state) -> {
           PointerUpdate intent = null;
           if (requireNonNull(state.result()).version() > lastTargetVersion) {
-            intent = new PointerUpdate(null, head.pointerValue());
+            intent = new PointerUpdate(null, pointerValue);
             pendingCopies.put(copy, state);
           }
           writeState(copy, state.withIntent(intent), WriteCondition.NONE);

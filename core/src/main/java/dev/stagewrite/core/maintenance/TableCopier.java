@@ -31,6 +31,8 @@ import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.core.table.Tombstone;
+import dev.stagewrite.core.table.WriterVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,8 +46,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
@@ -78,6 +80,7 @@ public final class TableCopier {
 
   private final Table source;
   private final Table target;
+  private final Tombstone tombstone;
   private final Parallelism parallelism;
   private final Map<String, ObjectInfo> manifestCopies = new ConcurrentHashMap<>();
   private final Set<Location> intactCopies = ConcurrentHashMap.newKeySet();
@@ -88,6 +91,7 @@ public final class TableCopier {
   private TableCopier(Table source, Table target) {
     this.source = source;
     this.target = target;
+    this.tombstone = Tombstone.read(target);
     this.parallelism = source.getEnvironment().parallelism();
   }
 
@@ -111,6 +115,7 @@ public final class TableCopier {
     Map<String, JobState> targetStates = new TreeMap<>(new JobInspector(target).listStates());
     TableHead head = source.loadHeadOfAnyLocation();
     new PointerHistory(source).checkHead(Optional.of(head));
+    WriterVersion.checkPointerValue(source.getLocation(), head.pointerValue());
     checkTarget(head, previous, targetStates);
     if (previous == null) {
       new JobStateMachine(target, TableLayout.COPY_MARKER_JOB_ID)
@@ -129,39 +134,40 @@ public final class TableCopier {
             states.keySet().stream().filter(jobId -> !targetStates.containsKey(jobId)).toList()));
     validator.validateTable();
     List<String> skippedJobs = copyPlans(head, states);
+    String pointerValue =
+        previous != null && isSameUpdate(previous, head.pointerValue())
+            ? previous.pointerValue()
+            : tombstone.renumberPointer(head.pointerValue());
     StateCopier stateCopier = new StateCopier(source, target, head, states, targetStates);
     Map<Location, JobState> pendingCopies =
-        stateCopier.prepareUpdate(previous == null ? 0 : previous.metadata().lastSequenceNumber());
+        stateCopier.prepareUpdate(
+            pointerValue, previous == null ? 0 : previous.metadata().lastSequenceNumber());
 
-    Location metadataFile = target.getLayout().getMetadataFile(head.pointerValue());
+    Location metadataFile = target.getLayout().getMetadataFile(pointerValue);
     byte[] metadata =
         MetadataEditor.encodeCopy(
             head.metadata(),
             target.getLayout().root(),
-            uri -> resolveFile(target, uri).uri(),
+            uri -> resolveTargetFile(uri).uri(),
             StoredChecks.recordFormerNames(head.metadata()));
     checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
-    if (previous == null || !previous.pointerValue().equals(head.pointerValue())) {
+    if (previous == null || !previous.pointerValue().equals(pointerValue)) {
       target.writeFile(metadataFile, metadata);
 
       if (!target.applyUpdate(
-              new PointerUpdate(
-                  previous == null ? null : previous.pointerEtag(), head.pointerValue()))
-          && !target.loadHead().pointerValue().equals(head.pointerValue())) {
+              new PointerUpdate(previous == null ? null : previous.pointerEtag(), pointerValue))
+          && !target.loadHead().pointerValue().equals(pointerValue)) {
         deleteObject(metadataFile);
         throw StagewriteException.of(
             ErrorCode.CONFLICT, "Table %s changed during the copy", target.getLocation());
       }
     }
-    target.createPointerRecord(head.pointerValue());
+    target.createPointerRecord(pointerValue);
     stateCopier.writeCommittedStates(pendingCopies);
     if (previous == null || targetStates.containsKey(TableLayout.COPY_MARKER_JOB_ID)) {
       deleteObject(target.getLayout().getJobState(TableLayout.COPY_MARKER_JOB_ID));
     }
-    long number = head.getNumber();
-    copyMissingObjects(
-        TableLayout::getPointerRecordPrefix,
-        name -> name.matches("[0-9]{1,18}") && Long.parseLong(name) < number);
+    copyPointerRecords(head.getNumber(), pointerValue);
     return new CopyReport(
         target.getLocation(),
         head.getCurrentVersion(),
@@ -240,15 +246,54 @@ public final class TableCopier {
     }
   }
 
+  /** The source may be a restored copy of the target, with numbers after its own tombstone. */
   private boolean isAncestor(TableHead previous, TableHead head) {
-    Location record = source.getLayout().getPointerRecord(previous.getNumber());
-    return head.getMetadataFileNames()
-            .contains(source.getLayout().getMetadataFile(previous.pointerValue()).getName())
-        || source
-            .getStore()
-            .getObject(record)
-            .flatMap(object -> PointerRecord.decodeValue(record, object))
-            .equals(Optional.of(previous.pointerValue()));
+    String updateId = TableHead.parseUpdateId(previous.pointerValue());
+    long number = previous.getNumber() - tombstone.lastPointerNumber();
+    return number <= head.getNumber()
+        && (head.getMetadataFileNames().stream().anyMatch(name -> name.contains(updateId))
+            || Stream.of(number, previous.getNumber() + Tombstone.read(source).lastPointerNumber())
+                .flatMap(candidate -> findSourceRecord(candidate).stream())
+                .anyMatch(record -> isSameUpdate(previous, record.pointerValue())));
+  }
+
+  private static boolean isSameUpdate(TableHead head, String pointerValue) {
+    return TableHead.parseUpdateId(head.pointerValue())
+        .equals(TableHead.parseUpdateId(pointerValue));
+  }
+
+  private Optional<PointerRecord> findSourceRecord(long number) {
+    Location record = source.getLayout().getPointerRecord(number);
+    return source
+        .getStore()
+        .getObject(record)
+        .flatMap(object -> PointerRecord.decodeRecord(record, object));
+  }
+
+  /** Copies the records below {@code endNumber}. The first record reveals a lost pointer. */
+  private void copyPointerRecords(long endNumber, String pointerValue) {
+    long offset = tombstone.lastPointerNumber();
+    Set<String> existingNames = listNames(target, target.getLayout().getPointerRecordPrefix());
+    parallelism.forEach(
+        listNames(source, source.getLayout().getPointerRecordPrefix()).stream()
+            .filter(name -> name.matches("[0-9]{1,18}"))
+            .map(Long::parseLong)
+            .filter(
+                number ->
+                    number < endNumber && !existingNames.contains(String.valueOf(offset + number)))
+            .toList(),
+        number ->
+            findSourceRecord(number)
+                .ifPresent(
+                    record ->
+                        target.createPointerRecord(
+                            offset + number,
+                            new PointerRecord(
+                                tombstone.renumberPointer(record.pointerValue()),
+                                record.publishedAtMillis()))));
+    if (!existingNames.contains(String.valueOf(offset + 1))) {
+      target.createPointerRecord(offset + 1, new PointerRecord(pointerValue, null));
+    }
   }
 
   /** Returns the head that was copied, which is a later one if cleanup deleted a file meanwhile. */
@@ -275,7 +320,7 @@ public final class TableCopier {
    */
   private void copySnapshot(TableHead head, Snapshot snapshot) {
     byte[] content =
-        source.getStore().readObject(resolveFile(source, snapshot.manifestListLocation()));
+        source.getStore().readObject(resolveSourceFile(snapshot.manifestListLocation()));
     List<ManifestDescriptor> manifests = SnapshotFiles.decodeManifestList(snapshot, content);
     parallelism
         .limitTo(MANIFEST_CONCURRENCY)
@@ -287,7 +332,7 @@ public final class TableCopier {
                 manifestCopies.put(
                     manifest.location().uri(),
                     copyManifest(manifest, head.getSpec(snapshot, manifest.specId()))));
-    Location copy = resolveFile(target, snapshot.manifestListLocation());
+    Location copy = resolveTargetFile(snapshot.manifestListLocation());
     List<String> expectedEntries =
         manifests.stream()
             .map(manifest -> requireNonNull(manifestCopies.get(manifest.location().uri())))
@@ -332,7 +377,7 @@ public final class TableCopier {
   }
 
   private ObjectInfo copyManifest(ManifestDescriptor manifest, PartitionSpec spec) {
-    Location original = resolveFile(source, manifest.location().uri());
+    Location original = resolveSourceFile(manifest.location().uri());
     byte[] content = source.getStore().readObject(original);
     DataFileChecksums checksums = DataFileChecksums.read(source.getStore(), original, content);
     List<DataFile> files = new ArrayList<>();
@@ -349,28 +394,28 @@ public final class TableCopier {
           entryChecksums.set(Math.toIntExact(file.pos()), checksums.getCrc32c(file));
         });
     parallelism.forEach(files, file -> copyDataFile(file, checksums.getCrc32c(file)));
-    Location copy = resolveFile(target, original.uri());
+    Location copy = resolveTargetFile(original.uri());
     Optional<byte[]> existing =
         findIntactCopy(copy)
             .filter(
                 bytes ->
                     AvroRewriter.listFilePaths(bytes).stream()
-                        .allMatch(uri -> resolveFile(target, uri).uri().equals(uri)));
+                        .allMatch(uri -> resolveTargetFile(uri).uri().equals(uri)));
     if (existing.isPresent()) {
       return new ObjectInfo(copy, existing.get().length, "");
     }
     byte[] newContent =
         AvroRewriter.relocateManifest(
             content,
-            uri -> resolveFile(target, uri).uri(),
+            uri -> resolveTargetFile(uri).uri(),
             DataFileChecksums.encodeProperty(entryChecksums));
     target.writeFile(copy, newContent);
     return new ObjectInfo(copy, newContent.length, "");
   }
 
   private void copyDataFile(DataFile file, @Nullable Integer expectedCrc32c) {
-    Location original = resolveFile(source, file.location());
-    Location copy = resolveFile(target, file.location());
+    Location original = resolveSourceFile(file.location());
+    Location copy = resolveTargetFile(file.location());
     if (intactCopies.contains(copy)) {
       return;
     }
@@ -435,8 +480,8 @@ public final class TableCopier {
           String jobId = result.jobId();
           JobState state = states.get(jobId);
           if (state != null && !state.planId().equals(StateReconciler.UNKNOWN)) {
-            copyMissingObjects(layout -> layout.getPlanPrefix(jobId, state.planId()), name -> true);
-            copyMissingObjects(layout -> layout.getStageRecordPrefix(jobId), name -> true);
+            copyMissingObjects(layout -> layout.getPlanPrefix(jobId, state.planId()));
+            copyMissingObjects(layout -> layout.getStageRecordPrefix(jobId));
           }
           if (state != null && !state.hasEnded()) {
             states.put(jobId, state.toCommitted(result, head.metadata().uuid()));
@@ -455,14 +500,13 @@ public final class TableCopier {
     return skippedJobs;
   }
 
-  private void copyMissingObjects(
-      Function<TableLayout, Location> getPrefix, Predicate<String> nameFilter) {
+  private void copyMissingObjects(Function<TableLayout, Location> getPrefix) {
     Location sourcePrefix = getPrefix.apply(source.getLayout());
     Location targetPrefix = getPrefix.apply(target.getLayout());
     Set<String> names = listNames(source, sourcePrefix);
     names.removeAll(listNames(target, targetPrefix));
     parallelism.forEach(
-        names.stream().filter(nameFilter).toList(),
+        List.copyOf(names),
         name ->
             source
                 .getStore()
@@ -484,7 +528,14 @@ public final class TableCopier {
     return names;
   }
 
-  private static Location resolveFile(Table table, String uri) {
-    return table.getLayout().root().resolve(TableLayout.getRelativePath(uri));
+  private Location resolveSourceFile(String uri) {
+    return source.getLayout().root().resolve(TableLayout.getRelativePath(uri));
+  }
+
+  private Location resolveTargetFile(String uri) {
+    return target
+        .getLayout()
+        .root()
+        .resolve(tombstone.renameFile(TableLayout.getRelativePath(uri)));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -14,11 +15,11 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.core.table.Tombstone;
 import dev.stagewrite.core.table.WriterVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,9 +43,17 @@ public final class TableDropper {
           String.join(
               "|",
               "_(jobs|exchange|pointers|states)/.*",
-              "data/[^/]+/[0-9a-f]{2}/[0-9]+-" + UUID_PATTERN + "-[0-9]+\\.parquet",
+              "data/[^/]+/[0-9a-f]{2}/[0-9]+-"
+                  + UUID_PATTERN
+                  + "-[0-9]+"
+                  + Tombstone.NAME_SUFFIX_PATTERN
+                  + "\\.parquet",
               "metadata/[0-9]+-" + UUID_PATTERN + "(-c|-w[0-9]+)?\\.metadata\\.json",
-              "metadata/[^/]+/(snap-[0-9]+|" + UUID_PATTERN + ")\\.avro(\\.checksums)?",
+              "metadata/[^/]+/(snap-[0-9]+|"
+                  + UUID_PATTERN
+                  + ")"
+                  + Tombstone.NAME_SUFFIX_PATTERN
+                  + "\\.avro(\\.checksums)?",
               ".*\\.probe-" + UUID_PATTERN));
   private static final int REPORTED_LOCATION_LIMIT = 100;
 
@@ -85,10 +95,16 @@ public final class TableDropper {
           layout.getDropMarker(), Payload.of(new byte[0]).withReserveAccess(), WriteCondition.NONE);
       // A job that opened before the marker existed can write until its state is deleted.
       boolean hasAbortedJob;
+      boolean hasTombstone = false;
       do {
         lister.awaitFreshListings();
         // An abort rewrites a state, which a listing can omit until after the next wait.
         hasAbortedJob = endJobs();
+        if (!hasTombstone) {
+          // Only one more update can land: that of a writer which read the head before the marker.
+          Tombstone.advanceNumber(table, findLastNumber());
+          hasTombstone = true;
+        }
       } while (deleteObjects(deleter, unknownLocations) || hasAbortedJob);
       deleteMarker();
     }
@@ -108,10 +124,25 @@ public final class TableDropper {
         && store.headObject(layout.getDropMarker()).isEmpty()
         && store.headObject(layout.getPointerRecord(1)).isEmpty()) {
       lister.awaitFreshListings();
-      if (listJobIds().isEmpty()) {
+      // The drop of an earlier release leaves the metadata files that have a writer version.
+      if (listJobIds().isEmpty()
+          && streamMetadataValues()
+              .noneMatch(value -> value.endsWith(WriterVersion.POINTER_SUFFIX))) {
         throw StagewriteException.ofInvalidInput("No Stagewrite table at %s", table.getLocation());
       }
     }
+  }
+
+  /** The pointer may be lost or restored, so the names of the metadata files count too. */
+  private long findLastNumber() {
+    return Stream.concat(streamMetadataValues(), findPointerValue().stream())
+        .mapToLong(value -> TableHead.parseNumber(value).orElseThrow())
+        .max()
+        .orElse(0);
+  }
+
+  private Stream<String> streamMetadataValues() {
+    return new PointerHistory(table).listValues().values().stream().flatMap(List::stream);
   }
 
   private Optional<String> findPointerValue() {
@@ -141,12 +172,7 @@ public final class TableDropper {
   }
 
   private List<String> listJobIds() {
-    List<String> jobIds = new ArrayList<>();
-    store.forEachPage(
-        layout.getStatesPrefix(),
-        ObjectStore.Depth.CHILDREN,
-        page -> page.prefixes().forEach(prefix -> jobIds.add(prefix.getName())));
-    return jobIds;
+    return List.copyOf(JobStateMachine.listJobIds(table));
   }
 
   /** Returns whether it aborted a job. */
@@ -225,12 +251,9 @@ public final class TableDropper {
     }
     listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
     // The store's delete would also remove the empty directory above the table.
-    Path root = layout.root().toPath();
+
     try {
       Files.deleteIfExists(layout.getDropMarker().toPath());
-      if (!Files.isSymbolicLink(root) && !root.toFile().delete()) {
-        LOGGER.debug("The directory {} remains", root);
-      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

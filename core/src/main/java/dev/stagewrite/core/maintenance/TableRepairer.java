@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * (rule 26). It deletes nothing, and can be interrupted and repeated.
  */
 public final class TableRepairer {
+  private static final String DISCARDED_REASON = "repair --accept-pointer discarded its version ";
+
   /**
    * What a repair did, or in a dry run would do.
    *
@@ -51,6 +53,7 @@ public final class TableRepairer {
    * @param version the current version afterwards
    * @param repairedJobs the jobs whose state was rewritten to agree with the table
    * @param discardedJobs committed jobs that the accepted pointer lacks; they are now aborted
+   * @param unknownJobs committed jobs that the accepted pointer may lack; they are now aborted
    * @param restartedJobs unfinished jobs whose staged batches were discarded
    * @param droppedVersions versions of the accepted pointer of which a file no longer exists
    */
@@ -61,6 +64,7 @@ public final class TableRepairer {
       long version,
       List<String> repairedJobs,
       List<String> discardedJobs,
+      List<String> unknownJobs,
       List<String> restartedJobs,
       List<Long> droppedVersions) {}
 
@@ -139,7 +143,7 @@ public final class TableRepairer {
     if (!isDryRun) {
       ensurePointerRecord();
     }
-    List<String> discardedJobs = abortJobs(states, excludedJobs, isDryRun);
+    List<String> discardedJobs = abortJobs(states, excludedJobs, DISCARDED_REASON, isDryRun);
     return new RepairReport(
         isDryRun,
         currentValue.orElse(null),
@@ -147,6 +151,7 @@ public final class TableRepairer {
         head.getCurrentVersion(),
         repairStates(states, head, isDryRun),
         discardedJobs,
+        List.of(),
         List.of(),
         List.of());
   }
@@ -234,7 +239,17 @@ public final class TableRepairer {
       }
       ensurePointerRecord();
     }
-    List<String> abortedJobs = abortJobs(states, discardedJobs, isDryRun);
+    UnprovenJobs unproven =
+        UnprovenJobs.find(
+            table,
+            head,
+            findJobsWithoutUuid(states, head),
+            droppedSnapshots,
+            values.values().stream().flatMap(List::stream).toList());
+    discardedJobs.putAll(unproven.foreignJobs());
+    List<String> abortedJobs = abortJobs(states, discardedJobs, DISCARDED_REASON, isDryRun);
+    List<String> unknownJobs =
+        abortJobs(states, unproven.unknownJobs(), UnprovenJobs.ABORT_REASON, isDryRun);
     List<String> repairedJobs = repairStates(states, newHead, isDryRun);
     List<String> restartedJobs =
         states.keySet().stream()
@@ -248,6 +263,7 @@ public final class TableRepairer {
         head.getCurrentVersion(),
         repairedJobs,
         abortedJobs,
+        unknownJobs,
         restartedJobs,
         droppedSnapshots.stream().map(Snapshot::sequenceNumber).toList());
   }
@@ -293,7 +309,10 @@ public final class TableRepairer {
    * them.
    */
   private List<String> abortJobs(
-      Map<String, StoredState> states, Map<String, Long> versions, boolean isDryRun) {
+      Map<String, StoredState> states,
+      Map<String, Long> versions,
+      String reasonPrefix,
+      boolean isDryRun) {
     versions.forEach(
         (jobId, version) -> {
           StoredState stored = states.remove(jobId);
@@ -301,8 +320,7 @@ public final class TableRepairer {
               stored == null
                   ? StateReconciler.createUnknownState(table.getEnvironment().clock().millis())
                   : requireNonNull(stored.state());
-          JobState aborted =
-              state.toAborted("repair --accept-pointer discarded its version " + version);
+          JobState aborted = state.toAborted(reasonPrefix + version);
           if (!isDryRun
               && !tryWriteState(jobId, stored, aborted)
               && new JobStateMachine(table, jobId).readState().state().status()
@@ -476,6 +494,22 @@ public final class TableRepairer {
             versions.put(jobId, requireNonNull(state.result()).version());
           }
         });
+    return versions;
+  }
+
+  /** Returns the version of each committed job that has no table UUID, and is not excluded. */
+  private static Map<String, Long> findJobsWithoutUuid(
+      Map<String, StoredState> states, TableHead head) {
+    Map<String, Long> versions = new TreeMap<>();
+    states.values().stream()
+        .map(StoredState::state)
+        .filter(
+            state ->
+                state != null
+                    && state.tableUuid() == null
+                    && StateReconciler.findExclusion(state, head).isEmpty())
+        .flatMap(state -> Stream.ofNullable(state.result()))
+        .forEach(result -> versions.put(result.jobId(), result.version()));
     return versions;
   }
 

@@ -252,7 +252,8 @@ public final class VersionManager {
       if (!table.applyUpdate(update)) {
         TableHead head = table.loadHead();
         Set<String> names = head.getMetadataFileNames();
-        if (head.getNumber() - base.getNumber() > names.size()) {
+        if (head.metadata().uuid().equals(base.metadata().uuid())
+            && head.getNumber() - base.getNumber() > names.size()) {
           throw StagewriteException.of(
               ErrorCode.FAILURE, "The metadata log no longer reaches back to %s", metadataFile);
         }

@@ -54,11 +54,20 @@ final class HeadReader {
   }
 
   private Observation observeAbsence() {
+    List<Optional<StoredObject>> objects =
+        readBesideDropMarker(
+            List.of(
+                () -> findRecord(layout.getPointerRecord(1)),
+                () -> findRecord(layout.getTombstone())));
+    Tombstone tombstone = Tombstone.decodeObject(layout.getTombstone(), objects.get(1));
+    table.setTombstone(tombstone);
+    Optional<StoredObject> firstRecord =
+        tombstone.equals(Tombstone.NONE)
+            ? objects.get(0)
+            : findRecord(layout.getPointerRecord(tombstone.lastPointerNumber() + 1));
     return new Observation(
         Optional.empty(),
-        readBesideDropMarker(List.of(() -> findRecord(layout.getPointerRecord(1))))
-                .get(0)
-                .isPresent()
+        firstRecord.isPresent()
             ? "the version pointer "
                 + layout.getPointer()
                 + " is missing, although a version was committed"

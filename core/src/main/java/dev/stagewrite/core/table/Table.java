@@ -10,7 +10,6 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -30,6 +29,10 @@ public final class Table {
   private final TableLayout layout;
 
   private @Nullable TableLayout recordedLayout;
+
+  /** Read whenever the pointer is missing, which saves a first commit one round trip. */
+  private volatile Tombstone tombstone = Tombstone.NONE;
+
   private final boolean ignoresDropMarker;
   private final boolean isMoved;
 
@@ -311,16 +314,25 @@ public final class Table {
    * Names the metadata that follows {@code base}, which is null for a new table. Writes nothing.
    */
   public PointerUpdate prepareUpdate(@Nullable TableHead base) {
-    return prepareUpdate(
-        base == null ? null : base.pointerEtag(), base == null ? 1 : base.getNumber() + 1);
+    return prepareUpdate(base == null ? null : base.pointerEtag(), getLastNumber(base) + 1);
+  }
+
+  /**
+   * Returns the last used pointer number. {@code head} is null if this handle has found no pointer;
+   * the numbers then continue after those of a dropped table (rule 27).
+   */
+  public long getLastNumber(@Nullable TableHead head) {
+    return head == null ? tombstone.lastPointerNumber() : head.getNumber();
+  }
+
+  void setTombstone(Tombstone newTombstone) {
+    tombstone = newTombstone;
   }
 
   /** Names new metadata with {@code number}. Only a repair skips numbers. */
   public PointerUpdate prepareUpdate(@Nullable String baseEtag, long number) {
     return new PointerUpdate(
-        baseEtag,
-        String.format(Locale.ROOT, "%05d-%s", number, environment.generateUuid())
-            + WriterVersion.POINTER_SUFFIX);
+        baseEtag, TableHead.formatPointerValue(number, environment.generateUuid()));
   }
 
   /**
@@ -341,7 +353,8 @@ public final class Table {
         new PointerRecord(pointerValue, environment.clock().millis()));
   }
 
-  private void createPointerRecord(long number, PointerRecord record) {
+  /** Stores {@code record} unless {@code number} has one. */
+  public void createPointerRecord(long number, PointerRecord record) {
     getStore()
         .putObject(
             layout.getPointerRecord(number),

@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -72,6 +73,17 @@ public record TableHead(
     return matcher.matches()
         ? OptionalLong.of(Long.parseLong(matcher.group(1)))
         : OptionalLong.empty();
+  }
+
+  /**
+   * Returns the UUID in a pointer value, which identifies its update in every copy of the table.
+   */
+  public static String parseUpdateId(String pointerValue) {
+    return POINTER_PATTERN.matcher(pointerValue).replaceFirst("$2");
+  }
+
+  static String formatPointerValue(long number, String updateId) {
+    return String.format(Locale.ROOT, "%05d-%s%s", number, updateId, WriterVersion.POINTER_SUFFIX);
   }
 
   /** Returns the number of the metadata file, which every pointer update increments. */

@@ -107,6 +107,11 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
     return root.resolve("_dropping");
   }
 
+  /** Returns the key of the {@link Tombstone}. */
+  public Location getTombstone() {
+    return root.resolve("_dropped");
+  }
+
   public Location getPointerRecordPrefix() {
     return root.resolve("_pointers");
   }

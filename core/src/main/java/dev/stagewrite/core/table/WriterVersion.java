@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 /** The minimum writer version of a table, by which it refuses earlier releases (rule 28). */
 public final class WriterVersion {
   /** Ends every pointer value. Releases before 0.4.0 cannot parse such a value. */
-  static final String POINTER_SUFFIX = "-w" + RecordFormat.VERSION;
+  public static final String POINTER_SUFFIX = "-w" + RecordFormat.VERSION;
 
   /**
    * With the version, the key of a catalog table's property. It has the form of a stored check that

@@ -85,7 +85,8 @@ class ForeignTableTest {
 
     TableDropper.DropReport report = new TableDropper(fixture.table).dropTable(false);
 
-    assertThat(fixture.store.getObjects()).containsOnlyKeys(FOREIGN_FILE);
+    assertThat(fixture.store.getObjects())
+        .containsOnlyKeys(FOREIGN_FILE, fixture.table.getLayout().getTombstone());
     assertThat(report.unknownLocations()).containsExactly(FOREIGN_FILE);
   }
 

@@ -76,6 +76,31 @@ class RestoreTest {
     assertFailure(fixture.table::loadHead, ErrorCode.CORRUPT_DATA, "stagewrite repair");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedPointerAbortsJobWithoutUuidOfRestartedTable(boolean keepsMetadata) {
+    fixture.commitJob("restarted", APPEND, "x");
+    ReleasedFormat.downgradeTable(fixture);
+    Map<Location, StoredObject> restartedTable = new HashMap<>(fixture.store.getObjects());
+    restartedTable
+        .keySet()
+        .removeIf(key -> key.equals(pointer) || (!keepsMetadata && key.uri().endsWith(".json")));
+    deleteObjects("");
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", APPEND, "b");
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    ReleasedFormat.downgradeTable(fixture);
+    fixture.store.getObjects().putAll(restartedTable);
+
+    TableRepairer.RepairReport report = new TableRepairer(fixture.table).acceptPointer(false);
+
+    assertThat(keepsMetadata ? report.discardedJobs() : report.unknownJobs())
+        .containsExactly("restarted");
+    assertThat(keepsMetadata ? report.unknownJobs() : report.discardedJobs()).isEmpty();
+    assertThat(new JobStateMachine(fixture.table, "restarted").readState().state().status())
+        .isEqualTo(JobState.Status.ABORTED);
+  }
+
   @Test
   void repairDoesNotPublishVersionWithoutFiles() {
     fixture.commitJob("first", APPEND, "a");
@@ -232,6 +257,7 @@ class RestoreTest {
       new TableDropper(fixture.table).dropTable(false);
       TableCopier.copyTable(backup, fixture.table);
       new TableDropper(backup).dropTable(false);
+      fixture.store.deleteObjects(List.of(backup.getLayout().getTombstone()));
     }
     deleteObjects("_states/first/");
 
@@ -338,7 +364,7 @@ class RestoreTest {
 
     new TableDropper(table).dropTable(false);
 
-    assertThat(directory.resolve("warehouse")).isEmptyDirectory();
+    assertThat(directory.resolve("warehouse/invoices").toFile().list()).containsExactly("_dropped");
   }
 
   static void appendRow(Table table, String jobId) {

@@ -415,6 +415,7 @@ class TableCopierTest {
       }
       if (fixture.store.getObjects().size() > sourceObjects.size()) {
         new TableDropper(openBackup()).dropTable(false);
+        fixture.store.deleteObjects(List.of(openBackup().getLayout().getTombstone()));
       }
       assertThat(fixture.store.getObjects()).containsOnlyKeys(sourceObjects);
     }

@@ -39,7 +39,7 @@ class TableDropperTest {
     assertThat(fixture.readRows()).containsExactly("a");
     assertThat(new TableDropper(fixture.table).dropTable(false).unknownLocations())
         .containsExactly(foreignFile);
-    assertThat(fixture.listPaths("")).containsExactly("data/events/0.parquet");
+    assertThat(fixture.listPaths("")).containsExactly("_dropped", "data/events/0.parquet");
     assertFailure(
         () -> new TableDropper(fixture.table).dropTable(false),
         ErrorCode.INVALID_INPUT,
@@ -75,7 +75,7 @@ class TableDropperTest {
               : response;
         };
     new TableDropper(fixture.table).dropTable(false);
-    assertThat(fixture.listPaths("")).isEmpty();
+    assertThat(fixture.listPaths("")).containsExactly("_dropped");
   }
 
   @Test
@@ -113,7 +113,7 @@ class TableDropperTest {
         }
         new TableDropper(fixture.table).dropTable(false);
       }
-      assertThat(fixture.listPaths("")).isEmpty();
+      assertThat(fixture.listPaths("")).containsExactly("_dropped");
     }
   }
 

@@ -10,7 +10,6 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.TableDropper;
 import dev.stagewrite.core.maintenance.VersionManager;
-import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
@@ -52,10 +51,7 @@ class DropSimulationTest {
       Table table =
           fixture.openHandle(
               (operation, location, request) -> {
-                // A pointer record that arrives after the drop makes the new table demand a repair.
-                if (operation != Operation.PUT || !location.uri().matches(".*/_pointers/[0-9]+")) {
-                  scheduler.pause(random.nextInt(20) == 0 ? LONG_PAUSE_MILLIS : 1);
-                }
+                scheduler.pause(random.nextInt(20) == 0 ? LONG_PAUSE_MILLIS : 1);
                 return request.get();
               });
       scheduler.startActor(random.nextInt(100), () -> runCommand(command, table));

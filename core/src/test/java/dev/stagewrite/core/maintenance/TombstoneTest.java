@@ -1,0 +1,98 @@
+package dev.stagewrite.core.maintenance;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.TestTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+
+/** Rule 27: a table shares no pointer number and no file with a dropped one at its location. */
+class TombstoneTest {
+  private final TestTable fixture = new TestTable();
+  private final Table table = fixture.table;
+  private final Table backup =
+      Table.at(table.getEnvironment(), Location.parse("s3://backup/invoices"));
+
+  @Test
+  void deleteThatIsDelayedAcrossRestoreKeepsFile() {
+    fixture.commitJob("first", APPEND, "a");
+
+    TableCopier.copyTable(table, backup);
+    fixture.commitJob("second", OVERWRITE, "b");
+    new VersionManager(table).expireVersions(Duration.ZERO, 1, false);
+    Table delayed =
+        delayAcrossDrop(
+            (operation, location) ->
+                operation == Operation.DELETE && location.uri().contains("/data/first/"),
+            () -> TableCopier.copyTable(backup, table));
+
+    assertFailure(
+        () -> new GarbageCollector(delayed).collectJob("first", false), ErrorCode.CONFLICT);
+
+    assertThat(fixture.readRows()).containsExactly("a");
+  }
+
+  @Test
+  void pointerRecordThatIsDelayedAcrossDropIsIgnored() {
+    fixture.commitJob("first", APPEND, "a");
+    Table delayed =
+        delayAcrossDrop(
+            (operation, location) ->
+                operation == Operation.PUT && location.uri().endsWith("/_pointers/2"),
+            () -> fixture.commitJob("first", APPEND, "b"));
+    new VersionManager(delayed).createTag("audit", null, false);
+
+    assertThat(fixture.readRows()).containsExactly("b");
+  }
+
+  private Table delayAcrossDrop(BiPredicate<Operation, Location> isDelayed, Runnable createAgain) {
+    return fixture.openHandle(
+        (operation, location, request) -> {
+          if (isDelayed.test(operation, location)) {
+            new TableDropper(table).dropTable(false);
+            createAgain.run();
+          }
+          return request.get();
+        });
+  }
+
+  @Test
+  void backupsContinueAfterEachRestore() {
+    fixture.commitJob("first", APPEND, "a");
+    for (String row : List.of("b", "c")) {
+      TableCopier.copyTable(table, backup);
+      new TableDropper(table).dropTable(false);
+      TableCopier.copyTable(backup, table);
+      assertThat(TableCopier.copyTable(backup, table).copiedFileCount()).isZero();
+      fixture.commitJob(row, APPEND, row);
+      new GarbageCollector(table).collectTable(false);
+      assertThat(TableCopier.copyTable(table, backup).copiedFileCount()).isEqualTo(1);
+    }
+
+    assertThat(fixture.readRows()).containsExactly("a", "b", "c");
+    assertThat(new TableDropper(table).dropTable(false).unknownLocations()).isEmpty();
+  }
+
+  @Test
+  void lostPointerIsDetectedAfterDropAndInCopy() {
+    fixture.commitJob("first", APPEND, "a");
+    new TableDropper(table).dropTable(false);
+    assertThat(fixture.commitJob("first", APPEND, "b").version()).isEqualTo(1);
+    TableCopier.copyTable(table, backup);
+
+    for (Table damaged : List.of(table, backup)) {
+      fixture.store.deleteObjects(List.of(damaged.getLayout().getPointer()));
+      assertFailure(damaged::findHead, ErrorCode.CORRUPT_DATA, "stagewrite repair");
+      assertThat(new TableRepairer(damaged).restorePointer(false).version()).isEqualTo(1);
+    }
+  }
+}
