@@ -68,6 +68,8 @@ public final class InputListing {
       }
     }
     UncommittedWrites writes = new UncommittedWrites(name, prefix, objectsByPath);
+    Map<String, ObjectInfo> selectedObjects = new HashMap<>(objectsByPath);
+    selectedObjects.keySet().removeIf(path -> glob != null && !glob.matchesPath(path));
     List<ObjectInfo> files = new ArrayList<>();
     List<FileListing.Problem> problems = new ArrayList<>();
     Set<String> markerPaths = findDirectoryMarkers(objectsByPath);
@@ -76,8 +78,8 @@ public final class InputListing {
           TableDirectories.checkDescendant(name, prefix, path);
           if (HIDDEN_PATTERN.matcher(path).find()) {
             writes.checkHiddenFile(path);
-          } else if (!markerPaths.contains(path) && (glob == null || glob.matchesPath(path))) {
-            findCopy(name, object, path, objectsByPath).ifPresent(problems::add);
+          } else if (!markerPaths.contains(path) && selectedObjects.containsKey(path)) {
+            findCopy(name, object, path, selectedObjects).ifPresent(problems::add);
             writes.checkDataFile(path);
             if (!areAncestorsReadable) {
               TableDirectories.checkFileName(name, object.location());
@@ -119,6 +121,9 @@ public final class InputListing {
           start > path.lastIndexOf('/') && end < path.length()
               ? objectsByPath.get(path.substring(0, end))
               : null;
+      if (original == null && path.endsWith(extension + ".zst")) {
+        original = objectsByPath.get(path.substring(0, end) + ".gz");
+      }
       if (original != null && object.sizeBytes() > 0) {
         return Optional.of(
             new FileListing.Problem(

@@ -1,8 +1,11 @@
 package dev.stagewrite.query.source;
 
 import static dev.stagewrite.query.source.InputFixture.assertInvalid;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,5 +68,15 @@ class InputGlobTest extends TextTestBase {
     assertInvalid(() -> readIds("day=[12]/*.csv"), "_delta_log");
     assertInvalid(() -> readIds("day=[13]/*.csv"), "_temporary");
     assertInvalid(() -> readIds("t*/data/*.csv"), "v1.metadata.json");
+  }
+
+  @Test
+  void refusesCompressedCopyOnlyIfBothFilesMatch() throws IOException {
+    writeFile("in/a.csv.gz", compressGzip("id\n5"));
+    assertThat(readIds("*.gz")).isEqualTo("5");
+    assertInvalid(() -> readIds("a.{csv,csv.gz}"), "copy");
+    writeFile("in/c.csv.gz", compressGzip("id\n6"));
+    writeFile("in/c.csv.zst", Zstd.compress("id\n6".getBytes(UTF_8)));
+    assertInvalid(() -> readIds("c.*"), "copy");
   }
 }
