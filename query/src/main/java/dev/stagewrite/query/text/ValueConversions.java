@@ -118,6 +118,10 @@ public final class ValueConversions {
   public static String describeMismatch(
       TextOptions options, Column column, String text, ValueFormat.@Nullable Value value) {
     SqlType type = column.type();
+    if (value != null && lacksOffset(value, type) && !hasSubmicrosecondDigits(value)) {
+      return "the value '%s' of column '%s' has no UTC offset, unlike others. To read it in the job's time zone, pass %s"
+          .formatted(text, column.name(), options.formatTypeArgument(column.name(), "TIMESTAMPTZ"));
+    }
     String widerType = value == null || hasSubmicrosecondDigits(value) ? "VARCHAR" : value.type();
     if (value != null && value.isNumber()) {
       BigDecimal number = new BigDecimal(value.text());
@@ -138,6 +142,12 @@ public final class ValueConversions {
                 : "does not fit its type "
                     + (type.equals(SqlType.TIMESTAMPTZ) ? "TIMESTAMPTZ" : type),
             options.formatTypeArgument(column.name(), widerType));
+  }
+
+  /** Returns whether {@code value} needs a time zone, which only a declared type may assume. */
+  public static boolean lacksOffset(ValueFormat.Value value, SqlType type) {
+    return type.equals(SqlType.TIMESTAMPTZ)
+        && (value.type().equals("TIMESTAMP") || value.type().equals("DATE"));
   }
 
   /** Returns whether a time or timestamp has a digit that microseconds cannot hold. */

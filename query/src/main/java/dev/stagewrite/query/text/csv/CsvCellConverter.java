@@ -9,6 +9,7 @@ import dev.stagewrite.query.text.ValueConversions;
 import dev.stagewrite.query.text.ValueFormat;
 import dev.stagewrite.query.text.ValueSample;
 import dev.stagewrite.query.type.SqlType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class CsvCellConverter {
   private final List<ValueFormat> formats;
   private final String timeZone;
   private final boolean isDeclared;
+  private final boolean isInferredNumber;
   private final int decimalSeparator;
   private final Map<String, String> spellingsByText = new HashMap<>();
 
@@ -49,6 +51,8 @@ public final class CsvCellConverter {
     this.formats = formats;
     this.timeZone = timeZone;
     isDeclared = options.findType(column.name()).isPresent();
+    isInferredNumber =
+        !isDeclared && (formats.contains(ValueFormat.POINT) || formats.contains(ValueFormat.COMMA));
     if (formats.size() > 1) {
       decimalSeparator = delimiter == ',' ? '.' : NO_SEPARATOR;
     } else {
@@ -99,19 +103,46 @@ public final class CsvCellConverter {
     int end = record.getEnd(cell);
     if (column.type().getKind() == SqlType.Kind.VARCHAR) {
       output.appendText(bytes, start, end);
-    } else if (PlainValues.isPlain(column.type(), bytes, start, end, decimalSeparator)) {
+      return true;
+    }
+    boolean mayBeCode = isInferredNumber && record.isQuoted(cell);
+    if (PlainValues.isPlain(column.type(), bytes, start, end, decimalSeparator)
+        && (!mayBeCode || hasFullScale(bytes, start, end))) {
       output.appendValue(bytes, start, end);
       if (decimalSeparator == ',') {
         output.replaceDecimalComma(end - start);
       }
     } else {
-      String spelling = convertText(record.getCell(cell));
-      if (spelling == null) {
+      String text = record.getCell(cell);
+      String spelling = convertText(text);
+      if (spelling == null || (mayBeCode && altersQuotedNumber(text))) {
         return false;
       }
       output.appendText(spelling);
     }
     return true;
+  }
+
+  /** Returns whether a plain number has exactly the decimal places of the column's type. */
+  private boolean hasFullScale(byte[] bytes, int start, int end) {
+    if (column.type().getKind() != SqlType.Kind.DECIMAL) {
+      return column.type().isInteger();
+    }
+    int separatorIndex = end - column.type().getScale() - 1;
+    return separatorIndex > start && bytes[separatorIndex] == decimalSeparator;
+  }
+
+  /** Returns whether inference would have kept this quoted number as text, had it been sampled. */
+  private boolean altersQuotedNumber(String text) {
+    if (text.indexOf(delimiter) >= 0) {
+      return false;
+    }
+    ValueFormat.Value value = listReadings(text).get(0);
+    return switch (column.type().getKind()) {
+      case DOUBLE -> true;
+      case DECIMAL -> new BigDecimal(value.text()).scale() != column.type().getScale();
+      default -> value.type().equals("DOUBLE") || value.text().contains(".");
+    };
   }
 
   /**
@@ -124,7 +155,9 @@ public final class CsvCellConverter {
     String spelling = spellingsByText.get(text);
     if (spelling == null) {
       List<ValueFormat.Value> readings = listReadings(text);
-      if (readings.size() == 1 || (readings.isEmpty() && isDeclared)) {
+      if (isDeclared
+          ? readings.size() <= 1
+          : readings.size() == 1 && !ValueConversions.lacksOffset(readings.get(0), column.type())) {
         spelling =
             ValueConversions.convertValue(
                 text, readings.isEmpty() ? null : readings.get(0), column.type(), timeZone);
@@ -155,8 +188,41 @@ public final class CsvCellConverter {
     return readings;
   }
 
-  /** Describes why {@link #convertText} rejects {@code text}, with the option that accepts it. */
+  /**
+   * Returns why the rejected {@code text} makes the format of its file ambiguous, or null. Other
+   * rows may then be misread, so its row must not become an error row.
+   */
+  @Nullable String findAmbiguity(String text) {
+    List<ValueFormat.Value> readings = listReadings(text);
+    if (!readings.isEmpty()) {
+      return readings.size() > 1 ? describeProblem(text) : null;
+    }
+    for (ValueFormat format : narrowFormats(options, column, delimiter, new ValueSample())) {
+      ValueFormat.Value value =
+          formats.contains(format) ? null : format.parseValue(text, isDeclared);
+      if (value != null
+          && options.findValue(value.isNumber() ? "decimal" : "date-order").isEmpty()) {
+        return "column '%s' is ambiguous: '%s' differs in format from other values in its file. Pass %s (or %s)"
+            .formatted(
+                column.name(),
+                text,
+                options.formatArgument(value.isNumber() ? "decimal=point" : "date-order=dmy"),
+                value.isNumber() ? "comma" : "mdy, ymd");
+      }
+    }
+    return null;
+  }
+
+  /** Describes why {@code text} was rejected, with the option that accepts it. */
   public String describeProblem(String text) {
+    if (isInferredNumber && convertText(text) != null) {
+      return "the quoted value '%s' of column '%s' may be a code, which %s would alter. Pass %s (or VARCHAR)"
+          .formatted(
+              text,
+              column.name(),
+              column.type(),
+              options.formatTypeArgument(column.name(), column.type()));
+    }
     List<ValueFormat.Value> readings = listReadings(text);
     if (readings.size() > 1) {
       return "column '%s' is ambiguous: %s"

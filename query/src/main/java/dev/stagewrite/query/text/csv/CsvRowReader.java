@@ -154,7 +154,13 @@ public final class CsvRowReader implements RowReader {
       if (isNull) {
         output.appendNull();
       } else if (!field.converter.appendCell(record, field.cell, output)) {
-        return field.converter.describeProblem(record.getCell(field.cell));
+        String text = record.getCell(field.cell);
+        String ambiguity =
+            options.findErrorColumn().isPresent() ? field.converter.findAmbiguity(text) : null;
+        if (ambiguity != null) {
+          throw file.createFailure(record.getOffset(), ambiguity);
+        }
+        return field.converter.describeProblem(text);
       }
       if (field.directory != null) {
         field.directory.checkValue(

@@ -61,7 +61,10 @@ final class JsonValueConverter {
     }
     ValueFormat.Value value = ValueFormat.parseStandardValue(text);
     String spelling = ValueConversions.convertValue(text, value, type, timeZone);
-    if (spelling == null) {
+    if (spelling == null
+        || (value != null
+            && ValueConversions.lacksOffset(value, type)
+            && options.findType(column.name()).isEmpty())) {
       throw new JsonLines.MismatchException(
           ValueConversions.describeMismatch(
               options, column, text, column.type().getChildren().isEmpty() ? value : null));
