@@ -107,8 +107,9 @@ final class SourceFetcher implements AutoCloseable {
     }
     ScanSource scan = (ScanSource) source;
     PinnedInput input = plan.getInput(scan.inputName());
+    InputFetcher fetcher = inputFetcher.withCancellationCheck(checkCancellation);
     if (scan.mode() == ReadMode.WHOLE) {
-      return new WholeScan(inputFetcher, input, scan);
+      return new WholeScan(fetcher, input, scan);
     }
     List<InputFilter> filters = new ArrayList<>(scan.filters());
     for (JoinFilter filter : scan.joinFilters()) {
@@ -119,7 +120,7 @@ final class SourceFetcher implements AutoCloseable {
               checkCancellation));
     }
     return new SplitScan(
-        inputFetcher,
+        fetcher,
         input,
         scan.withFilters(filters),
         batch.splits().getOrDefault(scan.viewName(), BatchInput.of(List.of())));

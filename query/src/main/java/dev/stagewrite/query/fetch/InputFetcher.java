@@ -43,6 +43,7 @@ public final class InputFetcher {
   private final Environment environment;
   private final Path scratchRoot;
   private final Function<String, Location> attachments;
+  private final Runnable checkCancellation;
 
   /**
    * Creates a fetcher.
@@ -52,6 +53,15 @@ public final class InputFetcher {
    */
   public InputFetcher(
       Environment environment, Path scratchRoot, Function<String, Location> attachments) {
+    this(environment, scratchRoot, attachments, () -> {});
+  }
+
+  private InputFetcher(
+      Environment environment,
+      Path scratchRoot,
+      Function<String, Location> attachments,
+      Runnable checkCancellation) {
+    this.checkCancellation = checkCancellation;
     this.environment = environment;
     this.scratchRoot = scratchRoot;
     this.attachments = attachments;
@@ -65,6 +75,11 @@ public final class InputFetcher {
         name -> {
           throw new IllegalStateException("No plan holds attachment " + name);
         });
+  }
+
+  /** Returns a fetcher whose conversion of text stops when {@code check} throws. */
+  public InputFetcher withCancellationCheck(Runnable check) {
+    return new InputFetcher(environment, scratchRoot, attachments, check);
   }
 
   Environment getEnvironment() {
@@ -112,7 +127,8 @@ public final class InputFetcher {
           .getClient(table)
           .loadCredentials(table, input.files().stream().map(InputFile::location).toList());
     }
-    FetchedInput fetched = new FetchedInput(this, input, columnNames);
+    // A broadcast outlives the batch that fetched it, and may be fetched again.
+    FetchedInput fetched = new FetchedInput(withCancellationCheck(() -> {}), input, columnNames);
     FileSelector selector = new FileSelector(input, fetched.getConversions(), defersTextValidation);
     try {
       if (input.textFormat() == null) {
@@ -123,7 +139,7 @@ public final class InputFetcher {
             engine ->
                 new TextConverter(
                         engine, input, columnNames, path -> copyLocalFile(path, selector, fetched))
-                    .convertFiles(environment, input.files()));
+                    .convertFiles(environment, input.files(), checkCancellation));
       }
       fetched.joinFiles();
       return fetched;

@@ -91,7 +91,7 @@ final class TextConverter {
         input.columns().stream().filter(column -> columnNames.contains(column.name())).toList();
   }
 
-  void convertFiles(Environment environment, List<InputFile> files) {
+  void convertFiles(Environment environment, List<InputFile> files, Runnable checkCancellation) {
     try {
       for (int start = 0; start < files.size(); start += PREFETCH_FILE_COUNT) {
         for (TextFile file :
@@ -101,7 +101,7 @@ final class TextConverter {
                     files.subList(start, Math.min(start + PREFETCH_FILE_COUNT, files.size())),
                     pinned -> new TextFile(environment.store(), pinned, options))) {
           try (RowReader reader = openReader(file)) {
-            copyRows(file, reader);
+            copyRows(file, reader, checkCancellation);
           }
         }
       }
@@ -118,7 +118,9 @@ final class TextConverter {
     };
   }
 
-  private void copyRows(TextFile file, RowReader reader) throws IOException {
+  private void copyRows(TextFile file, RowReader reader, Runnable checkCancellation)
+      throws IOException {
+    checkCancellation.run();
     byte[] fileNumber = addChunkFile(file);
     while (reader.readRow()) {
       int rowStart = rows.getSizeBytes();
@@ -133,6 +135,7 @@ final class TextConverter {
       chunkRowCount++;
       longestRowBytes = Math.max(longestRowBytes, rows.getSizeBytes() - rowStart);
       if (rows.getSizeBytes() >= FLUSH_BYTES) {
+        checkCancellation.run();
         flushRows();
         if (chunkBytes >= CHUNK_BYTES
             || chunkRowCount * resultColumns.size() >= CHUNK_FIELD_COUNT) {
@@ -212,7 +215,7 @@ final class TextConverter {
     StringJoiner items =
         new StringJoiner(", ").setEmptyValue("file_number AS stagewrite_placeholder");
     for (Column column : resultColumns) {
-      if (!column.type().equals(SqlType.NULL)) {
+      if (!storedColumns.contains(new Column(column.name(), SqlType.NULL))) {
         String value = valuesByName.get(column.name());
         items.add(
             (value == null ? formatFileValue(column) : value)

@@ -192,7 +192,13 @@ public final class QueryPlanner {
         request.inputs(),
         request.inputVersions(),
         original,
-        inputs -> planSources(request, identity, session, engine, original, inputs, otherSources));
+        inputs ->
+            EmptyColumnTypes.planWithFallback(
+                identity,
+                inputs,
+                otherSources,
+                others ->
+                    planSources(request, identity, session, engine, original, inputs, others)));
   }
 
   /** Plans the request over its opened inputs, {@code sources}, which it modifies. */

@@ -105,6 +105,33 @@ public final class TextSource implements InputSource {
             .toList();
   }
 
+  private TextSource(TextSource source, List<Column> columns) {
+    this.columns = columns;
+    options = source.options;
+    excludedFileCount = source.excludedFileCount;
+    schema = source.schema;
+    format = source.format;
+    files = source.files;
+    directoryNames.addAll(source.directoryNames);
+  }
+
+  /**
+   * Returns this input with {@code typesByName} for its columns without a value. The workers still
+   * refuse any value in them.
+   */
+  public TextSource withEmptyColumnTypes(Map<String, SqlType> typesByName) {
+    return new TextSource(
+        this,
+        columns.stream()
+            .map(
+                column ->
+                    column.type().equals(SqlType.NULL)
+                        ? new Column(
+                            column.name(), typesByName.getOrDefault(column.name(), SqlType.NULL))
+                        : column)
+            .toList());
+  }
+
   /** {@code InputSplitter} never divides a file that has one row group. */
   private static InputFile toInputFile(ObjectInfo file, TextOptions options) {
     List<Long> offsets = TextFile.isDivisible(file.location(), options) ? List.of() : List.of(0L);

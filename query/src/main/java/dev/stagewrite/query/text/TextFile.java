@@ -186,7 +186,10 @@ public final class TextFile {
       if (position >= blockEnd) {
         readBlock();
       }
-      int count = (int) Math.min(length, blockEnd - position);
+      // The last byte comes alone. The zstd stream notices that a later frame is incomplete only if
+      // it has read input since the previous frame ended.
+      long end = Math.min(blockEnd, Math.max(position + 1, file.sizeBytes() - 1));
+      int count = (int) Math.min(length, end - position);
       System.arraycopy(block, (int) (position - blockStart), target, offset, count);
       position += count;
       return count;

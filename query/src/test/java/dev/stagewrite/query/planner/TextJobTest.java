@@ -77,4 +77,28 @@ class TextJobTest extends QueryTestBase {
         "SELECT id, sum(kg * fee) AS charge FROM (SELECT id, unnest(stops, recursive := true) FROM events) JOIN rates USING (port) GROUP BY id",
         1);
   }
+
+  @Test
+  void givesEmptyColumnItsTypeOfThePreviousJob() {
+    String sql = "SELECT id, year(note) AS year, note + 30 AS due FROM lines";
+    Location table = fixture.createRequest(sql).table();
+    runNight(table, sql, "1,1,,2027-01-01\n");
+    runNight(table, sql, "2,1,,\n");
+    runNight(table, sql, "");
+    fixture.assertSameRows(
+        runNight(table, sql, "30,1,,\n").getTable(),
+        "FROM (VALUES (1, 2027, DATE '2027-01-31'), (2, NULL, NULL), (30, NULL, NULL))");
+  }
+
+  @Test
+  void givesEmptyColumnItsTypeInTheTable() {
+    QueryRequest request =
+        fixture.createRequest(
+            "SELECT 1::BIGINT AS id, DATE '2027-01-01' AS note, DATE '2027-01-31' AS due");
+    fixture.runJob(fixture.openJob(request), 1);
+    fixture.assertSameRows(
+        runNight(request.table(), "SELECT id, note, note + 30 AS due FROM lines", "2,1,,\n")
+            .getTable(),
+        "FROM (VALUES (1, DATE '2027-01-01', DATE '2027-01-31'), (2, NULL, NULL))");
+  }
 }

@@ -3,6 +3,7 @@ package dev.stagewrite.query.source;
 import static dev.stagewrite.query.source.InputFixture.assertInvalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import dev.stagewrite.core.StagewriteException;
@@ -17,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -282,5 +285,38 @@ class CsvBatchTest extends TextTestBase {
     }
     PinnedInput input = fixture.openInput("in").pinInput(List.of());
     assertThat(listTypes(input)).containsExactly("DECIMAL(18,2)", "DECIMAL(38,18)");
+  }
+
+  @Test
+  void refusesZstdFileTruncatedInLaterFrame() {
+    byte[] first = Zstd.compress("id,note\n1,a\n".getBytes(UTF_8));
+    byte[] second = Zstd.compress("2,b\n3,c\n".getBytes(UTF_8));
+    byte[] frames =
+        ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+    writeFile("t.csv.zst", frames);
+    assertThat(fixture.readRows("t.csv.zst")).hasSize(3);
+    for (int length = first.length + 1; length < frames.length; length++) {
+      writeFile("t.csv.zst", Arrays.copyOf(frames, length));
+      assertInvalid(() -> fixture.readRows("t.csv.zst"), "truncated or corrupt");
+    }
+  }
+
+  @Test
+  void stopsWithinFileWhenCancelled() {
+    PinnedInput input = pinFile("t.csv", "id,note\n" + "1,some text\n".repeat(50_000));
+    AtomicInteger checkCount = new AtomicInteger();
+    Runnable checkCancellation =
+        () -> {
+          if (checkCount.incrementAndGet() > 1) {
+            throw new CancellationException();
+          }
+        };
+    assertThatThrownBy(
+            () ->
+                fixture
+                    .fetcher
+                    .withCancellationCheck(checkCancellation)
+                    .fetchInput(input, input.listColumnNames()))
+        .isInstanceOf(CancellationException.class);
   }
 }
