@@ -1,1 +1,0 @@
-"""Forwards the two peer ports of a store node."""
