@@ -36,6 +36,13 @@ public record CheckScope(List<String> tableNames, List<String> inputNames) {
     return new CheckScope(List.of(tableName), inputNames.stream().sorted().toList());
   }
 
+  /** Returns a scope that also has the names of {@code other}. */
+  public CheckScope addNames(CheckScope other) {
+    return new CheckScope(
+        Stream.concat(tableNames.stream(), other.tableNames.stream()).toList(),
+        Stream.concat(inputNames.stream(), other.inputNames.stream()).toList());
+  }
+
   /**
    * Returns the only meaning of {@code name}, or empty if it has none.
    *

@@ -59,6 +59,10 @@ final class CommitHistory {
                       + result.version());
             }
           } catch (StagewriteException e) {
+            // A denied or failed request says nothing about the table.
+            if (e.getCode() == ErrorCode.FAILURE || e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+              throw e;
+            }
             problems.accept(StagewriteException.describeFailure(e));
           }
         });

@@ -40,7 +40,11 @@ final class CheckBinder {
     Map<String, InputSource> inputsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     inputsByName.putAll(inputs);
     for (String check : checks) {
-      CheckScope scope = StoredChecks.findScope(metadata, check, request.toCheckScope());
+      CheckScope storedScope = StoredChecks.findScope(metadata, check, request.toCheckScope());
+      // A job that repeats the text of a stored check may mean its own names.
+      boolean isStated =
+          request.checks().contains(check) || request.properties().containsValue(check);
+      CheckScope scope = isStated ? storedScope.addNames(request.toCheckScope()) : storedScope;
       try (Engine engine = session.openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
         SelectStatement statement = SelectStatement.parse(engine, check);
         Map<String, List<Column>> schemas = new TreeMap<>();

@@ -396,6 +396,20 @@ class InspectionTest {
   }
 
   @Test
+  void repeatedTextOfStoredCheckCannotHideAnInput() {
+    String check = "FROM events EXCEPT FROM t";
+    copyTableWithCheck(check);
+    QueryRequest request = createRequest("partial", "FROM events WHERE id < 3");
+
+    for (QueryRequest stating :
+        List.of(
+            request.withChecks(List.of(check)),
+            request.withProperties(Map.of("stagewrite.check.complete", check)))) {
+      assertThatThrownBy(() -> stageJob(stating)).hasMessageContaining("'events' is ambiguous");
+    }
+  }
+
+  @Test
   void deletePassesInputToStoredCheck() {
     createCheckingCommitter(
             stageJob(
