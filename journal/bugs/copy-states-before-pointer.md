@@ -10,4 +10,4 @@ protects its id. A refused `copy` deletes its metadata file.
 
 **Test.** `TableCopierTest.interruptedOrRefusedCopyCommitsNoJobInTarget`.
 
-The same fault remained for expired jobs: [bug-copy-expired-state-before-pointer.md](copy-expired-state-before-pointer.md).
+The same fault remained for expired jobs: [copy-expired-state-before-pointer.md](copy-expired-state-before-pointer.md).

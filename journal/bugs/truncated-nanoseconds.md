@@ -5,7 +5,7 @@ A documented caveat. With a version 2 output, 1,000 timestamps in one microsecon
 Inputs were converted to microseconds whenever the output could not store more. Always keeping the nanosecond types would break
 pandas' usual files: DuckDB cannot compare `TIMESTAMP_NS` with `now()`, and its range ends in 2262. So a column keeps its type if its
 statistics show a fraction, and the conversion of any other fails on a fraction, unless the query only casts it
-([bug-nanosecond-type-by-text.md](nanosecond-type-by-text.md)). Iceberg columns keep their type.
+([nanosecond-type-by-text.md](nanosecond-type-by-text.md)). Iceberg columns keep their type.
 
 An independent tester (a model), on formats, found two more results of the truncation, in Iceberg inputs: a filter crashed, and a
 `GROUP BY` of a partition column returned a group twice. Tests: `NanosecondTest`. The durations of `WriterMetadataTest` asserted the
