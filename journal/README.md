@@ -18,6 +18,11 @@ Each entry records one design decision or check, with its options, measurements 
 | [table-damage](table-damage.md) | Checksums and pointer records stop a damaged table from publishing twice or losing files. The model corrected three rules. |
 | [catalog-outputs](catalog-outputs.md) | Another catalog's commit is the version pointer, because a mirrored commit could lag or fail. |
 | [rest-catalog](rest-catalog.md) | Requests share only a pointer read that has not started, so 1,000 polling dashboards never saw an old version. |
+| [record-format-version-3](record-format-version-3.md) | All format changes of 0.4.0 share one record version. |
+| [minimum-writer-version](minimum-writer-version.md) | A suffix in the pointer keeps earlier releases from writing. |
+| [drop-tombstone](drop-tombstone.md) | `drop` leaves a tombstone, so delayed requests miss a new table at its location. |
+| [catalog-evidence](catalog-evidence.md) | What a catalog's answers prove about its commits, ids and history. |
+| [row-lineage](row-lineage.md) | Copied rows keep their row ids in format version 3. |
 
 ## Queries
 
@@ -40,6 +45,11 @@ Each entry records one design decision or check, with its options, measurements 
 | [engine-guards](engine-guards.md) | Rewrites of the syntax tree avoid DuckDB's wrong results, many of them found by running its later tests. |
 | [engine-limits](engine-limits.md) | The spill limit must be a `SET` statement, and cancellation must repeat the native interrupt. |
 | [inspection-jobs](inspection-jobs.md) | Large checks, `query` and `verify` run as jobs that never commit, and so get pruning, scheduling and failover. |
+| [rewrite-pipeline](rewrite-pipeline.md) | One ordered list of rules on typed trees serves every way to run SQL. |
+| [exact-arithmetic](exact-arithmetic.md) | Quotients are fractions until the query rounds, casts or compares them. |
+| [row-order-contract](row-order-contract.md) | Order is defined through a fixed set of operators, and a correlated subquery must state its own. |
+| [plan-checkers](plan-checkers.md) | Every plan is checked before it runs. |
+| [check-names](check-names.md) | A name in a check has one meaning, and an overwrite keeps the partitioning. |
 
 ## Inputs and outputs
 
@@ -60,6 +70,11 @@ Each entry records one design decision or check, with its options, measurements 
 | [join-output-order](join-output-order.md) | Sorting a join's larger side by the key makes its output a third of the size. |
 | [partitioned-output](partitioned-output.md) | A batch keeps one file open for each partition, without sorting. Partition types that readers prune wrongly are refused. |
 | [file-layout](file-layout.md) | Exchanges by partition and by sampled sort ranges; a sort on the heap; file sizes; page indexes and Bloom filters |
+| [parquet-checksums](parquet-checksums.md) | Data files have page, chunk and footer checksums. |
+| [directory-pruning](directory-pruning.md) | Directories that a filter excludes are not opened. |
+| [repeated-ids-of-queries](repeated-ids-of-queries.md) | A committed job id is refused if a file that it read has changed. |
+| [text-inputs-on-workers](text-inputs-on-workers.md) | Workers read CSV and JSON lines, with types that the plan fixes. |
+| [text-empty-column-types](text-empty-column-types.md) | The type of a text column without a value. |
 
 ## Cluster
 
@@ -74,6 +89,9 @@ Each entry records one design decision or check, with its options, measurements 
 | [profiles](profiles.md) | A job stores sums, its slowest batches and a sample of 2,048, so its profile has a bounded size. Collecting them took 0.2% of a benchmark's CPU samples. |
 | [main-job-pipeline](main-job-pipeline.md) | Smaller batches in the last round cut a job's tail from about 1.4 s to 0.5 s. |
 | [tiny-batches](tiny-batches.md) | A thread for each slot replaced a fair semaphore, which raised the median rate from 3,100 to 7,400 batches a second. |
+| [retry-rules](retry-rules.md) | Only a batch's oldest attempt counts, and a control group tells a fatal batch from preemption. |
+| [submission-resends](submission-resends.md) | A resent submission only resumes. |
+| [access-defaults](access-defaults.md) | The reader key reads only table files, and a node beyond loopback needs TLS. |
 
 ## Clients
 
@@ -83,6 +101,10 @@ Each entry records one design decision or check, with its options, measurements 
 | [s3-client](s3-client.md) | Requests to the bundled store bypass the SDK's pipeline, which saves two thirds of a cold request's CPU time. |
 | [spark-connector](spark-connector.md) | The connector turns on shuffle checksums and detects recomputed shuffles, because Spark's defaults published wrong rows. |
 | [python-client](python-client.md) | Airflow's retries keep their job id. A cleared task publishes again, unless that would append rows twice. |
+| [airflow-job-ids](airflow-job-ids.md) | An Airflow append names its data. |
+| [spark-base-version](spark-base-version.md) | An overwrite's base is the version at the application's start. |
+| [spark-row-digest](spark-row-digest.md) | A repeated Spark job id compares a digest of the rows. |
+| [spark-recomputation](spark-recomputation.md) | Which recomputed RDDs and caches the connector refuses. |
 
 ## The bundled store
 
