@@ -205,16 +205,25 @@ public final class StateReconciler {
 
   /** Refuses a COMMITTED {@code state} that {@code head}, which was read after it, contradicts. */
   public void checkCommit(JobState state, Optional<TableHead> head) {
-    Optional<String> contradiction = findContradiction(state, head);
-    // An expiry between the two reads has changed the state.
-    if (contradiction.isPresent()
-        && stateMachine
-            .findState()
-            .filter(found -> !found.state().equals(state))
-            .filter(found -> findContradiction(found.state(), head).isEmpty())
-            .isEmpty()) {
-      throw table.describeContradiction(contradiction.get());
-    }
+    findCommitFailure(state, head)
+        .ifPresent(
+            failure -> {
+              throw failure;
+            });
+  }
+
+  /** Returns the refusal of {@link #checkCommit}. It throws only if a request fails. */
+  public Optional<StagewriteException> findCommitFailure(JobState state, Optional<TableHead> head) {
+    return findContradiction(state, head)
+        // An expiry between the two reads has changed the state.
+        .filter(
+            contradiction ->
+                stateMachine
+                    .findState()
+                    .filter(found -> !found.state().equals(state))
+                    .filter(found -> findContradiction(found.state(), head).isEmpty())
+                    .isEmpty())
+        .map(table::describeContradiction);
   }
 
   private static Optional<String> findContradiction(JobState state, Optional<TableHead> head) {

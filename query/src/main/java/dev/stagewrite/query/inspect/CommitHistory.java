@@ -5,6 +5,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.HashMap;
@@ -18,6 +19,22 @@ import java.util.function.Consumer;
  */
 final class CommitHistory {
   private CommitHistory() {}
+
+  /**
+   * Reads all job states. A damaged one is a problem, but a denied request says nothing about the
+   * table.
+   */
+  static Map<String, JobState> listStates(Table table, Consumer<String> problems) {
+    try {
+      return new JobInspector(table).listStates();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA && e.getCode() != ErrorCode.UNSUPPORTED_FORMAT) {
+        throw e;
+      }
+      problems.accept(StagewriteException.describeFailure(e));
+      return Map.of();
+    }
+  }
 
   /** Reads the head; a pointer that was lost or restored is a verification mismatch. */
   static TableHead loadHead(Table table) {
@@ -46,24 +63,21 @@ final class CommitHistory {
                   && !StateReconciler.belongsToTable(state, Optional.of(head)))) {
             return;
           }
-          try {
-            new StateReconciler(table, jobId).checkCommit(state, Optional.of(head));
-            String owner = jobIdsByVersion.putIfAbsent(result.version(), jobId);
-            if (owner != null) {
-              problems.accept(
-                  "Jobs '"
-                      + owner
-                      + "' and '"
-                      + jobId
-                      + "' both committed version "
-                      + result.version());
-            }
-          } catch (StagewriteException e) {
-            // A denied or failed request says nothing about the table.
-            if (e.getCode() == ErrorCode.FAILURE || e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-              throw e;
-            }
-            problems.accept(StagewriteException.describeFailure(e));
+          Optional<StagewriteException> failure =
+              new StateReconciler(table, jobId).findCommitFailure(state, Optional.of(head));
+          if (failure.isPresent()) {
+            problems.accept(StagewriteException.describeFailure(failure.get()));
+            return;
+          }
+          String owner = jobIdsByVersion.putIfAbsent(result.version(), jobId);
+          if (owner != null) {
+            problems.accept(
+                "Jobs '"
+                    + owner
+                    + "' and '"
+                    + jobId
+                    + "' both committed version "
+                    + result.version());
           }
         });
   }

@@ -3,7 +3,6 @@ package dev.stagewrite.query.inspect;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
-import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.SnapshotChecker;
@@ -64,9 +63,7 @@ public final class TableVerifier {
     Table table = Table.at(environment, location);
     Queue<String> problems = new ConcurrentLinkedQueue<>();
     // Before the head, which must then include every job that had committed.
-    Map<String, JobState> states =
-        ManifestVerifier.readMetadata(() -> new JobInspector(table).listStates(), problems::add)
-            .orElse(Map.of());
+    Map<String, JobState> states = CommitHistory.listStates(table, problems::add);
     TableHead head = CommitHistory.loadHead(table);
     CommitHistory.checkHistory(table, states, head, problems::add);
     Snapshot snapshot = head.getSnapshot(version);

@@ -9,8 +9,10 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.TableCopier;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
@@ -27,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -407,6 +410,26 @@ class InspectionTest {
             request.withProperties(Map.of("stagewrite.check.complete", check)))) {
       assertThatThrownBy(() -> stageJob(stating)).hasMessageContaining("'events' is ambiguous");
     }
+  }
+
+  @Test
+  void deniedJobStateIsNoMismatch() {
+    publishJob(createRequest("first", "FROM events"));
+    ObjectStore readerStore =
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            if (operation == Operation.GET && location.getName().equals("state")) {
+              throw StagewriteException.of(ErrorCode.FAILURE, "HTTP 403 AccessDenied");
+            }
+            return request.apply(environment.store());
+          }
+        };
+
+    assertThatThrownBy(
+            () -> new TableVerifier(Environment.of(readerStore)).verifyTable(table, null, false))
+        .hasMessageContaining("AccessDenied");
   }
 
   @Test
