@@ -210,3 +210,54 @@ SELECT trunc(COLUMNS(*)) FROM (SELECT amount / 0.05 AS a, -amount / 0.05 AS b FR
 
 SELECT coalesce(rate::DECIMAL(9, 3), rate::DECIMAL(38, 2)), coalesce(rate, wide)::DECIMAL(38, 3) FROM t WHERE id = 1
 -- 1.005|1.005
+
+SELECT days * '0.15' FROM t
+-- error: parameter '0.15' to the scale 0
+
+SELECT id FROM t WHERE amount >= '4.104'
+-- error: $name::DECIMAL(18, 3)
+
+SELECT coalesce(amount, '1.55e-1'), '1.55e-1'::DECIMAL(9, 2) FROM t
+-- error: $name::DECIMAL(18, 3)
+
+SELECT list_transform([days], lambda x: x * '0.15') FROM t
+-- error: parameter '0.15' to the scale 0
+
+SELECT days * '2.0', amount = '4.100', '0.155'::DECIMAL(9, 2), INTEGER '2.6', label = '0.155', ratio > '0.155' FROM t WHERE id = 2
+-- same: 14|true|0.16|3|false|true
+
+SELECT amount + '0.1' = 4.2, round(amount - '0.005', 2), round(days - '1') FROM t WHERE id = 2
+-- true|4.1|6
+
+SELECT lag(days, 1, 0.5) OVER (ORDER BY id) FROM t
+-- error: Cast that value to DECIMAL(38, 1)
+
+SELECT lag(days, 1, 0.0) OVER (), lag(days, 1, amount::INTEGER) OVER () FROM t WHERE id = 2
+-- same: 0|4
+
+WITH RECURSIVE r(n, balance) AS (SELECT 1, 0 UNION ALL SELECT n + 1, balance + amount FROM r JOIN t ON id = n) FROM r
+-- error: Cast that value to DECIMAL(38, 2)
+
+WITH RECURSIVE r(n, balance) AS (SELECT 1, 0 UNION ALL SELECT n + 1, (balance + 1.5)::INTEGER FROM r WHERE n < 2) FROM r
+-- same: 1|0; 2|2
+
+SELECT floor(amount / 0.05) AS amount FROM t GROUP BY amount HAVING amount > 2
+-- 82.0
+
+SELECT floor(x / 0.05) AS x FROM unnest([1.50, 4.10]) u(x) GROUP BY u.x HAVING x > 2
+-- 82.0
+
+WITH c AS (SELECT amount / 0.05 AS q FROM t) SELECT r FROM c c(r) WHERE EXISTS (FROM c WHERE q > r)
+-- error: alias of an outer query
+
+SELECT median(x), round(median(x), 2), median(x)::DECIMAL(9, 3), median(x) > 1, floor(median(x) * 200), round(coalesce(median(x), 0), 2), round(median(x) / 0.5, 2) FROM (VALUES (1.00), (1.01)) v(x)
+-- 1.00|1.01|1.005|true|201|1.01|2.01
+
+SELECT round(sum(m), 2), round(max(m), 2), sum(round(m, 2)) FROM (SELECT median(x) OVER () AS m FROM (VALUES (1.00), (1.01)) v(x))
+-- 2.01|1.01|2.02
+
+SELECT id, row_number() OVER (ORDER BY share - floor(share) DESC, id) FROM (SELECT id, 100 * weight / 6 AS share FROM (VALUES (1, 1), (2, 1), (3, 4)) v(id, weight))
+-- 1|1; 2|2; 3|3
+
+SELECT INTERVAL (amount / 0.05) DAY FROM t WHERE id = 2
+-- 82 days

@@ -2,7 +2,6 @@ package dev.stagewrite.query.arithmetic;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.AnalysisContext;
 import dev.stagewrite.query.analysis.BoundExpression;
 import dev.stagewrite.query.analysis.BoundPlan;
@@ -67,6 +66,7 @@ public final class CommonTypeRule {
   }
 
   private static AnalysisContext rewriteQuery(AnalysisContext context) {
+    ImplicitCastRefusals.checkQuery(context);
     Optional<BoundExpression> cast = findImplicitRounding(context);
     if (cast.isEmpty() && !context.getPlan().hasExpression(CommonTypeRule::isFoldedWideDecimal)) {
       return context;
@@ -78,10 +78,8 @@ public final class CommonTypeRule {
       return rewriteQuery(result);
     }
     if (cast.isPresent()) {
-      int scale = getMaximumScale(cast.get().getOperand(0).type());
-      throw StagewriteException.ofInvalidInput(
-          "DuckDB would round a DECIMAL with scale %d to the scale %d of a value that it is combined with. Cast that value to DECIMAL(38, %d), or round explicitly (see docs/money.md)",
-          scale, getMaximumScale(cast.get().type()), scale);
+      throw Refusals.createScaleRefusal(
+          getMaximumScale(cast.get().getOperand(0).type()), getMaximumScale(cast.get().type()));
     }
     return context;
   }
@@ -138,7 +136,7 @@ public final class CommonTypeRule {
   }
 
   /** The text of a decimal constant is its unscaled value. */
-  private static boolean dropsOnlyZeros(BoundExpression cast) {
+  static boolean dropsOnlyZeros(BoundExpression cast) {
     int digitCount = cast.getOperand(0).type().scale() - cast.type().scale();
     return digitCount > 0
         && cast.getOperand(0).getConstantText().matches("0|.*0{" + digitCount + "}");

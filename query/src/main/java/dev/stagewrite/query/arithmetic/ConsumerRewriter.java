@@ -8,6 +8,7 @@ import dev.stagewrite.query.rewrite.QueryEditor;
 import dev.stagewrite.query.syntax.ComparisonType;
 import dev.stagewrite.query.syntax.NodeMapper;
 import dev.stagewrite.query.syntax.OperationType;
+import dev.stagewrite.query.syntax.OrderKey;
 import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.Between;
 import dev.stagewrite.query.syntax.SqlExpression.Call;
@@ -30,6 +31,9 @@ final class ConsumerRewriter {
   /** These compare a value with the elements of a list. */
   private static final Pattern SEARCH_PATTERN =
       Pattern.compile("contains|(list|array)_(contains|has|has_any|has_all|position|indexof)");
+
+  private static final Pattern INTERVAL_PATTERN =
+      Pattern.compile("to_(year|quarter|month|week|day|hour|minute|microsecond)s");
 
   private final QueryEditor editor;
   private final NameResolver names;
@@ -126,7 +130,7 @@ final class ConsumerRewriter {
       throw Refusals.createRefusal("a search in a list");
     }
     if (isRounding(call)) {
-      return analyzer.analyzeExpression(call).map(value -> value.toCall(FractionFunction.DOUBLE));
+      return analyzer.analyzeExpression(call).map(value -> toResultType(call, value));
     }
     return switch (call.getName()) {
       case "sign" ->
@@ -143,6 +147,43 @@ final class ConsumerRewriter {
                           rewriter.mapChild(call.getOperand(0))));
       default -> Optional.empty();
     };
+  }
+
+  /** A rounding has the type DOUBLE, except that of a median of decimals. */
+  private SqlExpression toResultType(Call rounding, Formula value) {
+    SqlType type = names.getTypes().getType(rounding);
+    return TypeResolver.isExact(type)
+        ? editor.createExpression(
+            "CAST($1 AS " + type + ")",
+            roundToScale(value, TypeResolver.getScale(type), /* isTry= */ false))
+        : value.toCall(FractionFunction.DOUBLE);
+  }
+
+  /**
+   * Returns the expressions that {@code call} consumes as DOUBLE values: the sort keys of a window,
+   * and the count of {@code INTERVAL (count) DAY}, which the parser casts and truncates.
+   */
+  static List<SqlExpression> listDoubleOperands(Call call) {
+    if (call.over() != null) {
+      return call.over().orderKeys().stream().map(OrderKey::expression).toList();
+    }
+    return INTERVAL_PATTERN.matcher(call.getName()).matches()
+            && call.getOperand(0) instanceof Cast count
+            && count.operand() instanceof Call truncation
+            && truncation.hasName("trunc")
+            && truncation.getOperand(0) instanceof Cast cast
+            && cast.type().getName().equals("DOUBLE")
+        ? List.of(cast.operand())
+        : List.of();
+  }
+
+  /**
+   * Returns the DOUBLE nearest to {@code expression}, if it is a quotient and DuckDB's can differ.
+   */
+  Optional<SqlExpression> findNearestDouble(SqlExpression expression) {
+    return findQuotient(expression)
+        .filter(value -> !value.domain().isRounded())
+        .map(value -> value.toCall(FractionFunction.DOUBLE));
   }
 
   private Optional<SqlExpression> rewriteCast(Cast cast, Formula value) {

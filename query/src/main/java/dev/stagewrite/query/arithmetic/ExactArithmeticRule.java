@@ -33,6 +33,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -55,7 +56,14 @@ public final class ExactArithmeticRule implements NodeMapper {
   /** The FROM clause that each star expands. */
   private final IdentityHashMap<Star, FromItem> tablesByStar = new IdentityHashMap<>();
 
+  /** The results of {@link ConsumerRewriter#listDoubleOperands}. */
+  private final Set<SqlExpression> doubleOperands;
+
   private ExactArithmeticRule(AnalysisContext context) {
+    doubleOperands =
+        Expressions.toIdentitySet(
+            context.findNodes(Call.class).stream()
+                .flatMap(call -> ConsumerRewriter.listDoubleOperands(call).stream()));
     editor = new QueryEditor(context);
     names = new NameResolver(context);
     fractionColumns = new FractionColumns(names, this, this::getFormula);
@@ -103,7 +111,8 @@ public final class ExactArithmeticRule implements NodeMapper {
         && (context.hasNode(
                 Call.class,
                 call ->
-                    call.hasName("/")
+                    call.hasName("/", "median")
+                        || QuotientAnalyzer.addsString(call)
                         || (QuotientAnalyzer.isSource(call) && !Expressions.readsColumn(call)))
             || context
                 .getPlan()
@@ -120,7 +129,11 @@ public final class ExactArithmeticRule implements NodeMapper {
       return excludeFractions(star);
     }
     if (node instanceof SqlExpression expression) {
-      Optional<SqlExpression> replacement = consumers.rewriteConsumer(expression);
+      Optional<SqlExpression> replacement =
+          Optional.of(expression)
+              .filter(doubleOperands::contains)
+              .flatMap(consumers::findNearestDouble)
+              .or(() -> consumers.rewriteConsumer(expression));
       if (replacement.isPresent()) {
         return replacement.get();
       }

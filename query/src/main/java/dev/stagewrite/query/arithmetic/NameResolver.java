@@ -268,20 +268,36 @@ final class NameResolver {
     Optional<Origin> column = findColumn(scope.columns().get(), path);
     // An inner scope could capture the names in a copy of the alias's expression.
     Optional<Origin> alias =
-        findAlias(scope.aliases(), path)
-            .map(
-                found ->
-                    isInnermost ? found : new Opaque(() -> types.getType(found), List.of(found)));
+        findAlias(scope.aliases(), path).map(found -> isInnermost ? found : toOpaque(found));
     if (alias.isPresent() && (column.isEmpty() || isUngroupedInHaving(scope, column.get()))) {
       return alias;
     }
-    return column.or(() -> findName(scope.outer(), path, /* isInnermost= */ false));
+    return column.or(
+        () ->
+            findName(scope.outer(), path, /* isInnermost= */ false)
+                .map(found -> capturesFraction(scope, found) ? toOpaque(found) : found));
+  }
+
+  private Origin toOpaque(Origin origin) {
+    return new Opaque(() -> types.getType(origin), List.of(origin));
+  }
+
+  /** Returns whether {@code scope} reads the CTE of the column {@code outer} by the same name. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean capturesFraction(Scope scope, Origin outer) {
+    return outer instanceof Exported exported
+        && scope.columns().get().stream()
+            .anyMatch(
+                column ->
+                    column.origin() instanceof Exported inner
+                        && inner.producer() == exported.producer()
+                        && inner.tableName().equalsIgnoreCase(exported.tableName()));
   }
 
   private boolean isUngroupedInHaving(Scope scope, Origin column) {
     return scope.havingCalls() != null
         && scope.havingCalls().stream().noneMatch(this::isAggregate)
-        && findGroupKey(column).isEmpty();
+        && findGroupKey(scope.select(), column).isEmpty();
   }
 
   private Optional<Origin> findColumn(List<NamedColumn> candidates, List<String> path) {
@@ -319,9 +335,12 @@ final class NameResolver {
   record GroupKey(Select select, int index) {}
 
   /** Returns the key of the GROUP BY around {@code origin} that has its value. */
-  @SuppressWarnings("ReferenceEquality")
   Optional<GroupKey> findGroupKey(Origin origin) {
-    Select select = findReader(origin);
+    return findGroupKey(findReader(origin), origin);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Optional<GroupKey> findGroupKey(@Nullable Select select, Origin origin) {
     if (select == null) {
       return Optional.empty();
     }

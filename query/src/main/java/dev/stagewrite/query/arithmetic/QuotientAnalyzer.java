@@ -34,7 +34,7 @@ import java.util.regex.Pattern;
 
 /**
  * Finds the formulas of quotients. A quotient is a value that DuckDB computes as a DOUBLE although
- * all its inputs are integers or decimals.
+ * all its inputs are integers or decimals, or a median of decimals, which DuckDB truncates.
  */
 final class QuotientAnalyzer {
   /** Matches the functions other than {@code /} that can return a DOUBLE for exact arguments. */
@@ -175,7 +175,19 @@ final class QuotientAnalyzer {
 
   /** Returns whether {@code call} can be a quotient although no argument is one. */
   static boolean isSource(Call call) {
-    return SOURCE_PATTERN.matcher(call.getName()).matches();
+    return SOURCE_PATTERN.matcher(call.getName()).matches() || addsString(call);
+  }
+
+  /** DuckDB adds a DECIMAL and a string literal, such as a parameter, as DOUBLE values. */
+  static boolean addsString(Call call) {
+    return call.hasName("+", "-")
+        && call.listOperands().stream()
+            .flatMap(operand -> operand.findLiteral(Literal.Kind.STRING).stream())
+            .anyMatch(text -> NUMBER_PATTERN.matcher(text.strip()).matches());
+  }
+
+  private static boolean isDoubleOrDecimal(SqlType type) {
+    return isDouble(type) || type.getKind() == SqlType.Kind.DECIMAL;
   }
 
   private static boolean isDouble(SqlType type) {
@@ -237,7 +249,7 @@ final class QuotientAnalyzer {
   private Optional<Formula> analyzeSelection(
       SqlExpression expression, List<SqlExpression> candidates) {
     List<Origin> origins = names.resolveExpressions(candidates);
-    if (hasQuotient(origins) && !isDouble(types.getType(expression))) {
+    if (hasQuotient(origins) && !isDoubleOrDecimal(types.getType(expression))) {
       return findContainer(types.getType(expression));
     }
     return findOperands(names.resolveTerms(candidates))
@@ -270,7 +282,7 @@ final class QuotientAnalyzer {
 
   private Optional<Formula> analyzeCall(Call call) {
     List<SqlExpression> operands = call.listOperands();
-    if (!isSource(call) && !hasQuotient(names.resolveExpressions(operands))) {
+    if (!isInexactSource(call) && !hasQuotient(names.resolveExpressions(operands))) {
       return Optional.empty();
     }
     return switch (call.getName()) {
@@ -280,13 +292,17 @@ final class QuotientAnalyzer {
       case "/" -> analyzeOperator(call, Opcode.DIVIDE);
       case "abs", "@" -> analyzeOperator(call, Opcode.ABSOLUTE_DIFFERENCE);
       default ->
-          isDouble(types.getType(call))
-              ? analyzeDoubleCall(call)
+          isDoubleOrDecimal(types.getType(call))
+              ? analyzeNumericCall(call)
               : analyzeOtherOperation(call, operands);
     };
   }
 
-  private Optional<Formula> analyzeDoubleCall(Call call) {
+  private boolean isInexactSource(Call call) {
+    return call.hasName("/", "median") || (isSource(call) && isDouble(types.getType(call)));
+  }
+
+  private Optional<Formula> analyzeNumericCall(Call call) {
     return switch (call.getName()) {
       case "//", "divide" -> analyzeOperator(call, Opcode.STRICT_DIVIDE);
       case "%", "mod" -> analyzeOperator(call, Opcode.REMAINDER);
@@ -405,6 +421,6 @@ final class QuotientAnalyzer {
   /** Returns whether {@code expression} is a lambda or nested value that has a quotient. */
   boolean isContainer(SqlExpression expression) {
     return findQuotient(names.resolveExpression(expression)).isPresent()
-        && (expression instanceof Lambda || !isDouble(types.getType(expression)));
+        && (expression instanceof Lambda || !isDoubleOrDecimal(types.getType(expression)));
   }
 }
