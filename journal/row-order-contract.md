@@ -43,3 +43,8 @@ took 2.1, 2.3, 2.4 and 2.6 s with release 0.3.0, which does not keep that order,
 - A `string_agg` test failed on one processor only. The aggregate fitted in 100 MB. The worker parsed the stage's SQL again to guard it,
   and a folded constant of 15 MB needed 128 MB for that. With more processors, the retry had the memory of idle slots. The guard now
   runs during planning.
+- Every window without keys was assumed to keep the order. A job runs `count(*) OVER ()` as an aggregate and a join, so `verify --rerun`
+  reported a mismatch for a correct table with a `LIMIT` above one. Only a window that reads the order now passes it on.
+- Every `sum` of `DOUBLE` values in the bound plan was assumed to round. An exact sum of quotients has two that do not matter: one adds
+  only infinities and NaN, and the other is a column that nothing reads. A real mismatch of an invoice total was therefore reported as
+  not determined. The calls now come from a plan without unread columns, and the sum of infinities is exempt.

@@ -33,7 +33,7 @@ public final class BoundPlan {
   }
 
   /** Returns the plan of {@code sql} after the current optimizers of {@code engine}. */
-  static BoundPlan optimizeSql(Engine engine, String sql) {
+  public static BoundPlan optimizeSql(Engine engine, String sql) {
     return serializePlan(engine, sql, true);
   }
 

@@ -89,7 +89,7 @@ final class QueryRerun {
               engine,
               sql,
               schemas,
-              context -> UndeterminedOperators.listOperators(context.getPlan()));
+              context -> UndeterminedOperators.listOperators(engine, context.getSql()));
       sql = UndividedQueries.restoreOrder(engine, sql, schemas);
       for (PinnedInput plannedInput : plan.readInputs(job)) {
         Optional<InputSource> source = unprunedInputs.openInput(plannedInput.name());

@@ -2,7 +2,6 @@ package dev.stagewrite.query.order;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.analysis.AnalysisContext;
-import dev.stagewrite.query.analysis.BoundOperator;
 import dev.stagewrite.query.analysis.OrderSensitiveAggregate;
 import dev.stagewrite.query.order.RowOrderAnalysis.Reader;
 import dev.stagewrite.query.rewrite.RewriteRule;
@@ -36,8 +35,7 @@ public final class OrderRefusals {
    */
   private static boolean isAllowed(RowOrderAnalysis analysis, Reader reader) {
     if (OrderSensitiveAggregate.hasKind(reader.name(), OrderSensitiveAggregate.FIRST_NON_NULL)) {
-      return reader.input().findNodes(BoundOperator.class).stream()
-          .noneMatch(operator -> analysis.getOrder(operator).hasSort());
+      return !analysis.hasSortedSource(reader.input());
     }
     return OrderSensitiveAggregate.NAMES.contains(reader.name())
         && RowOrderAnalysis.hasOuterRowElements(reader.input());

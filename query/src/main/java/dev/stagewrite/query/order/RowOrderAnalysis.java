@@ -173,13 +173,13 @@ public final class RowOrderAnalysis {
         && call.getOperand(0).alias().equals(alias);
   }
 
-  private static boolean isGeneratedNumber(BoundExpression call) {
+  static boolean isGeneratedNumber(BoundExpression call) {
     return call.form() instanceof WindowCall window
         && window.end() == BoundaryType.CURRENT_ROW_ROWS
         && call.alias().equals(GENERATED_NUMBER_ALIAS);
   }
 
-  private static boolean isUnsortedWindow(BoundExpression call) {
+  static boolean isUnsortedWindow(BoundExpression call) {
     return call.form() instanceof WindowCall window
         && window.orderKeys().isEmpty()
         && window.argumentOrderKeys().isEmpty();
@@ -210,6 +210,16 @@ public final class RowOrderAnalysis {
     return orders.get(operator);
   }
 
+  /**
+   * Returns whether {@code rows} come from a sort. One in a subquery that filters them does not
+   * count.
+   */
+  boolean hasSortedSource(BoundOperator rows) {
+    return getOrder(rows).hasSort()
+        || (isSubqueryJoin(rows) ? rows.inputs().subList(0, 1) : rows.inputs())
+            .stream().anyMatch(this::hasSortedSource);
+  }
+
   private Order deriveOrder(BoundOperator operator) {
     List<BoundOperator> inputs = operator.inputs();
     return switch (operator.kind()) {
@@ -228,11 +238,13 @@ public final class RowOrderAnalysis {
           LOGICAL_MATERIALIZED_CTE ->
           getOrder(inputs.get(inputs.size() - 1));
       case LOGICAL_CTE_REF -> findDefinition(operator).map(this::getOrder).orElse(Order.NONE);
+      // A job may run a window that reads no order, such as count(*) OVER (), as a join.
       case LOGICAL_WINDOW ->
           operator.expressions().stream()
                   .allMatch(
                       call ->
-                          isUnsortedWindow(call)
+                          followsOrder(call)
+                              && isUnsortedWindow(call)
                               && ((WindowCall) call.form()).partitionKeys().isEmpty())
               ? getOrder(inputs.get(0))
               : Order.NONE;

@@ -8,6 +8,10 @@ import dev.stagewrite.query.analysis.BoundOperator.Kind;
 import dev.stagewrite.query.analysis.BoundPlan;
 import dev.stagewrite.query.analysis.FunctionRules;
 import dev.stagewrite.query.analysis.OrderSensitiveAggregate;
+import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.query.engine.Optimizers;
+import dev.stagewrite.query.fraction.FractionFunction;
+import dev.stagewrite.query.fraction.Opcode;
 import dev.stagewrite.query.order.RowOrderAnalysis.Extent;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,12 +27,19 @@ public final class UndeterminedOperators {
   /** The aggregates that are exact unless an operand is a floating-point number. */
   private static final String ADDING_AGGREGATES = "sum|sum_no_overflow|avg|mean|decimal_average";
 
+  /** These remove the columns that nothing reads, such as the DOUBLE beside an exact sum. */
+  private static final Set<String> PRUNING_OPTIMIZERS = Set.of("unused_columns");
+
   private UndeterminedOperators() {}
 
-  /** Returns a description of each such operator of the unoptimized {@code plan}. */
-  public static List<String> listOperators(BoundPlan plan) {
+  /** Returns a description of each such operator of {@code sql}, whose tables must exist. */
+  public static List<String> listOperators(Engine engine, String sql) {
+    BoundPlan plan = BoundPlan.bindSql(engine, sql);
     Set<String> descriptions = new LinkedHashSet<>();
-    plan.getExpressions().forEach(call -> describeCall(call).ifPresent(descriptions::add));
+    findPrunedPlan(engine, sql)
+        .orElse(plan)
+        .getExpressions()
+        .forEach(call -> describeCall(call).ifPresent(descriptions::add));
     plan.getOperators()
         .forEach(operator -> describeOperator(operator).ifPresent(descriptions::add));
     RowOrderAnalysis analysis = new RowOrderAnalysis(plan);
@@ -42,6 +53,15 @@ public final class UndeterminedOperators {
     return List.copyOf(descriptions);
   }
 
+  private static Optional<BoundPlan> findPrunedPlan(Engine engine, String sql) {
+    engine.enableOnlyOptimizers(PRUNING_OPTIMIZERS);
+    try {
+      return Optional.of(BoundPlan.optimizeSql(engine, sql)).filter(BoundPlan::isValid);
+    } finally {
+      engine.enableOnlyOptimizers(Optimizers.ALLOWED);
+    }
+  }
+
   private static Optional<String> describeCall(BoundExpression call) {
     String name = call.form().name();
     if (FunctionRules.VOLATILE_FUNCTIONS.contains(name)) {
@@ -49,6 +69,12 @@ public final class UndeterminedOperators {
     }
     if (!call.type().collation().isEmpty()) {
       return Optional.of("COLLATE " + call.type().collation());
+    }
+    if (RowOrderAnalysis.isGeneratedNumber(call)) {
+      // This is a correlated LIMIT. Without sort keys, RowOrderAnalysis decides whether it is a
+      // reader.
+      return Optional.of("LIMIT among ties")
+          .filter(unused -> !RowOrderAnalysis.isUnsortedWindow(call));
     }
     boolean isAggregate =
         call.form() instanceof AggregateCall
@@ -63,9 +89,19 @@ public final class UndeterminedOperators {
     }
     if (call.isCall(ADDING_AGGREGATES)) {
       return Optional.of(name + " of floating-point numbers")
-          .filter(unused -> call.getOperand(0).type().hasId("FLOAT", "DOUBLE"));
+          .filter(unused -> hasRoundingError(call.getOperand(0)));
     }
     return Optional.of(name);
+  }
+
+  /**
+   * Returns whether a sum of {@code term} rounds. An exact sum adds only zeros, infinities and NaN
+   * as DOUBLE values.
+   */
+  private static boolean hasRoundingError(BoundExpression term) {
+    return term.type().hasId("FLOAT", "DOUBLE")
+        && !(term.isCall(FractionFunction.DOUBLE.getSqlName())
+            && term.getOperand(0).getConstantText().endsWith(" 0 " + Opcode.NON_FINITE_OR));
   }
 
   /** Returns whether a call sorts, partitions or deduplicates its rows before it reads them. */

@@ -57,6 +57,8 @@ class CorrelatedOrderTest extends GuardedQueryTestBase {
           (SELECT DISTINCT ON (k) price FROM t WHERE k = o.k ORDER BY k, id) => 20
           (SELECT s FROM unnest(stops) WITH ORDINALITY u(s, n) ORDER BY n LIMIT 1) => stops[1]
           (SELECT any_value(k) FROM t WHERE k = o.k) => k
+          (SELECT any_value(k) FROM t WHERE k = o.k AND id <= (SELECT id FROM t ORDER BY id DESC LIMIT 1)) => k
+          (SELECT any_value(k) FROM t WHERE k = o.k AND id IN (SELECT id FROM newest_first)) => k
           (SELECT any_value(s) FROM unnest(stops) u(s)) => stops[1]
           NOT EXISTS (SELECT 1 FROM t WHERE id = o.id + 1 LIMIT 1) => id = 2999
           (SELECT max(n) FROM (SELECT count(*) OVER () AS n FROM t WHERE k = o.k)) => 3

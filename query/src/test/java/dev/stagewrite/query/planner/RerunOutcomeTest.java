@@ -10,7 +10,6 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.analysis.BoundPlan;
 import dev.stagewrite.query.engine.Engine;
 import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.query.inspect.VerificationReport;
@@ -48,13 +47,40 @@ class RerunOutcomeTest extends GuardedQueryTestBase {
           FROM t a ASOF JOIN t b ON a.k >= b.k => ASOF JOIN among ties
           FROM t USING SAMPLE 3 => SAMPLE
           SELECT uuid() => uuid
+          SELECT id FROM (SELECT id, uuid() FROM t) =>
+          SELECT id FROM (SELECT id, random() AS r FROM t) WHERE r < 0.5 => random
+          SELECT count(*) FROM (SELECT DISTINCT random() < 0.5 FROM t) => random
+          SELECT count(*) FROM (SELECT random() < 0.5 FROM t UNION SELECT true) => random
+          FROM t o WHERE EXISTS (FROM t WHERE id = o.k LIMIT 1) =>
+          SELECT (SELECT id FROM t WHERE k = o.k ORDER BY id % 2 LIMIT 1) FROM t o => LIMIT among ties
+          SELECT id, count(*) OVER () FROM t LIMIT 3 => LIMIT of rows without an order
+          SELECT last(id) FROM (FROM t QUALIFY k > avg(k) OVER ()) => last of rows without an order
+          SELECT id, row_number() OVER () FROM t LIMIT 3 =>
+          SELECT DISTINCT k::VARCHAR COLLATE nocase FROM t => COLLATE nocase
           """)
   void namesTheUndeterminedOperator(String sql, @Nullable String expectedOperator) {
     try (Engine engine = new Engine(directory, 1)) {
       engine.execute("CREATE TABLE t (id BIGINT, k BIGINT)");
-      assertThat(UndeterminedOperators.listOperators(BoundPlan.bindSql(engine, sql)))
+      assertThat(UndeterminedOperators.listOperators(engine, sql))
           .isEqualTo(Stream.ofNullable(expectedOperator).toList());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          SELECT sum(round(100 / range, 2))::DECIMAL(18, 2) AS total FROM range(1, 9) =>
+          SELECT round(s, 2) AS total FROM (SELECT avg(100 / range) AS s FROM range(1, 9)) =>
+          WITH c AS (SELECT sum(range / 7) AS s FROM range(9)) SELECT round(a.s + b.s, 2) AS total FROM c a, c b =>
+          SELECT round(sum(100 / range) OVER (), 2) AS total FROM range(1, 9) =>
+          SELECT sum(round(100 / range, 2)) AS total FROM range(1, 9) => sum of floating-point numbers
+          """)
+  void exactSumsOfQuotientsAreDetermined(String sql, @Nullable String expectedOperator) {
+    assertThat(
+            requireNonNull(verifyRows(sql, stageSql -> stageSql).rerun()).undeterminedOperators())
+        .isEqualTo(Stream.ofNullable(expectedOperator).toList());
   }
 
   @Test
