@@ -40,7 +40,9 @@ public final class PointerHistory {
     long number = table.getLastNumber(head.orElse(null));
     NavigableMap<Long, List<String>> laterValues;
     try {
-      laterValues = listValues().tailMap(number, false);
+      // A table that another tool restored, or that an earlier release created, can have numbers
+      // below that of a tombstone.
+      laterValues = listValues().tailMap(head.isPresent() ? number : 0, false);
     } catch (StagewriteException e) {
       if (e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
         throw e;
@@ -54,13 +56,13 @@ public final class PointerHistory {
     }
     if (!laterValues.isEmpty()
         && (laterValues.lastKey() > number + 1
-            || laterValues.lastEntry().getValue().stream().anyMatch(this::isCommitted))
+            || laterValues.values().stream().flatMap(List::stream).anyMatch(this::isCommitted))
         && table.getLastNumber(table.findHead().orElse(null)) == number) {
       throw table.describeContradiction(
           "the version pointer is "
               + head.map(found -> "at " + found.pointerValue()).orElse("missing")
               + ", although it had reached number "
-              + (number + 1));
+              + Math.min(number + 1, laterValues.lastKey()));
     }
   }
 

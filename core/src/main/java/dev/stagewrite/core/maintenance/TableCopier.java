@@ -250,7 +250,8 @@ public final class TableCopier {
   private boolean isAncestor(TableHead previous, TableHead head) {
     String updateId = TableHead.parseUpdateId(previous.pointerValue());
     long number = previous.getNumber() - tombstone.lastPointerNumber();
-    return number <= head.getNumber()
+    // Another update must get a higher number than the target has used.
+    return (number < head.getNumber() || isSameUpdate(previous, head.pointerValue()))
         && (head.getMetadataFileNames().stream().anyMatch(name -> name.contains(updateId))
             || Stream.of(number, previous.getNumber() + Tombstone.read(source).lastPointerNumber())
                 .flatMap(candidate -> findSourceRecord(candidate).stream())

@@ -9,6 +9,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.Tombstone;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +81,37 @@ class TombstoneTest {
 
     assertThat(fixture.readRows()).containsExactly("a", "b", "c");
     assertThat(new TableDropper(table).dropTable(false).unknownLocations()).isEmpty();
+  }
+
+  /** Another tool's restore after a drop leaves pointer numbers below the tombstone's. */
+  @Test
+  void lostPointerIsDetectedBelowTombstoneNumber() {
+    fixture.commitJob("first", APPEND, "a");
+    new VersionManager(table).createTag("audit", null, false);
+    Tombstone.advanceNumber(table, 10);
+    fixture.store.deleteObjects(List.of(table.getLayout().getPointer()));
+
+    assertFailure(
+        () -> fixture.commitJob("second", APPEND, "b"),
+        ErrorCode.CORRUPT_DATA,
+        "stagewrite repair");
+
+    new TableRepairer(table).restorePointer(false);
+    fixture.commitJob("second", APPEND, "b");
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  @Test
+  void copyDoesNotReusePointerNumberAfterTombstoneIsDeleted() {
+    fixture.commitJob("first", APPEND, "a");
+    Tombstone.advanceNumber(backup, 0);
+    TableCopier.copyTable(table, backup);
+    fixture.store.deleteObjects(List.of(backup.getLayout().getTombstone()));
+    fixture.commitJob("second", APPEND, "b");
+
+    assertFailure(() -> TableCopier.copyTable(table, backup), ErrorCode.INVALID_INPUT);
+
+    assertThat(backup.loadHead().getCurrentVersion()).isEqualTo(1);
   }
 
   @Test
