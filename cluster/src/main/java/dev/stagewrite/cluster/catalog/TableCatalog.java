@@ -79,6 +79,12 @@ public final class TableCatalog {
       @Nullable String rowCount,
       @Nullable String fileCount) {}
 
+  private enum PrefixKind {
+    TABLE,
+    DROPPED_TABLE,
+    NAMESPACE
+  }
+
   public TableCatalog(Environment environment, Location warehouse) {
     this.environment = environment;
     this.warehouse = warehouse;
@@ -189,16 +195,12 @@ public final class TableCatalog {
   }
 
   private Optional<Children> readChildren(List<String> namespace, Location location) {
-    Set<Location> prefixes = new TreeSet<>();
-    environment
-        .store()
-        .forEachPage(
-            location, ObjectStore.Depth.CHILDREN, page -> prefixes.addAll(page.prefixes()));
+    Set<Location> prefixes = listPrefixes(location);
     if (!location.equals(warehouse) && (prefixes.isEmpty() || isTable(location))) {
       return Optional.empty();
     }
     List<Location> children = List.copyOf(prefixes);
-    List<Boolean> tableFlags = environment.parallelism().map(children, this::isTable);
+    List<PrefixKind> kinds = environment.parallelism().map(children, this::classifyPrefix);
     List<String> namespaces =
         new ArrayList<>(namespace.isEmpty() ? List.of(ROOT_NAMESPACE) : List.of());
     List<String> tables = new ArrayList<>();
@@ -208,13 +210,36 @@ public final class TableCatalog {
       // "default".
       boolean isListedHere =
           !location.equals(warehouse) || namespace.isEmpty() != name.equals(ROOT_NAMESPACE);
-      if (tableFlags.get(index)) {
+      if (kinds.get(index) == PrefixKind.TABLE) {
         tables.add(name);
-      } else if (isListedHere && !name.startsWith("_") && !name.startsWith(".")) {
+      } else if (kinds.get(index) == PrefixKind.NAMESPACE
+          && isListedHere
+          && !name.startsWith("_")
+          && !name.startsWith(".")) {
         namespaces.add(name);
       }
     }
     return Optional.of(new Children(namespaces, tables));
+  }
+
+  private Set<Location> listPrefixes(Location location) {
+    Set<Location> prefixes = new TreeSet<>();
+    environment
+        .store()
+        .forEachPage(
+            location, ObjectStore.Depth.CHILDREN, page -> prefixes.addAll(page.prefixes()));
+    return prefixes;
+  }
+
+  private PrefixKind classifyPrefix(Location location) {
+    if (isTable(location)) {
+      return PrefixKind.TABLE;
+    }
+    boolean hasTombstone =
+        environment.store().headObject(new TableLayout(location).getTombstone()).isPresent();
+    return hasTombstone && listPrefixes(location).isEmpty()
+        ? PrefixKind.DROPPED_TABLE
+        : PrefixKind.NAMESPACE;
   }
 
   private boolean isTable(Location location) {

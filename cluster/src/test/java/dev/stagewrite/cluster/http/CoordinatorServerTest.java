@@ -15,6 +15,7 @@ import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.maintenance.TableDropper;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCertificate;
 import java.io.File;
@@ -272,6 +273,19 @@ class CoordinatorServerTest {
             "stagewrite_table_last_commit_timestamp_seconds{table=\""
                 + cluster.getWarehouse()
                 + "/result\"} 1.");
+  }
+
+  @Test
+  void droppedTableIsNotListedAsNamespace() throws Exception {
+    cluster.startCoordinator();
+    cluster.startWorker(1);
+    publishVersion("billing", "job");
+    new TableDropper(cluster.getTable("billing")).dropTable(false);
+    assertThat(getCatalog("/v1/namespaces").get("namespaces")).hasToString("[[\"default\"]]");
+
+    publishVersion("billing/lines", "job");
+    assertThat(getCatalog("/v1/namespaces").get("namespaces"))
+        .hasToString("[[\"default\"],[\"billing\"]]");
   }
 
   @Test
