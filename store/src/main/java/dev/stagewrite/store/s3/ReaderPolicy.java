@@ -15,7 +15,7 @@ final class ReaderPolicy {
 
   /** The objects against which a reader checks the version pointer. */
   private static final Pattern POINTER_EVIDENCE =
-      Pattern.compile("(^|/)(_pointers/[0-9]+|_dropping)\\z");
+      Pattern.compile("(^|/)(_pointers/[0-9]+|_dropping|_dropped)\\z");
 
   /** A table can itself lie below a directory that is named data or metadata. */
   private static final Pattern JOB_DIRECTORY = Pattern.compile("(^|/)(_jobs|_exchange)/");

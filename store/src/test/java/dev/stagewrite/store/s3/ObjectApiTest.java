@@ -350,6 +350,7 @@ class ObjectApiTest extends ServerFixture {
               "t/metadata/00001-a.metadata.json",
               "t/metadata/job/snap-1.avro",
               "t/data/job/0a/0.parquet",
+              "t/_dropped",
               "t/_pointers/1")) {
         putText(key, "text");
         assertThat(
