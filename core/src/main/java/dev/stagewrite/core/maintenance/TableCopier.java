@@ -483,6 +483,11 @@ public final class TableCopier {
           if (state != null && !state.planId().equals(StateReconciler.UNKNOWN)) {
             copyMissingObjects(layout -> layout.getPlanPrefix(jobId, state.planId()));
             copyMissingObjects(layout -> layout.getStageRecordPrefix(jobId));
+            if (tombstone.lastPointerNumber() > 0) {
+              // Plans keep their keys, so a delayed delete of the dropped table can remove them.
+              InventoryKeeper.keepInventory(
+                  source, target, jobId, state.toCommitted(result, head.metadata().uuid()));
+            }
           }
           if (state != null && !state.hasEnded()) {
             states.put(jobId, state.toCommitted(result, head.metadata().uuid()));

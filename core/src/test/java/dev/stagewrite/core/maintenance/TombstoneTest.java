@@ -6,6 +6,7 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
@@ -40,6 +41,23 @@ class TombstoneTest {
         () -> new GarbageCollector(delayed).collectJob("first", false), ErrorCode.CONFLICT);
 
     assertThat(fixture.readRows()).containsExactly("a");
+  }
+
+  @Test
+  void deleteThatIsDelayedAcrossRestoreKeepsInventory() {
+    fixture.commitJob("first", APPEND, "a");
+    String planId = new JobStateMachine(table, "first").readState().state().planId();
+    byte[] inventory = {1, 2, 3};
+    table.writeFile(table.getLayout().getInventory("first", planId), inventory);
+    TableCopier.copyTable(table, backup);
+    new TableDropper(table).dropTable(false);
+    TableCopier.copyTable(backup, table);
+
+    fixture.store.deleteObjects(List.of(table.getLayout().getInventory("first", planId)));
+    new GarbageCollector(table).collectTable(false);
+
+    assertThat(fixture.store.readObject(table.getLayout().getExpiredInventory("first", planId)))
+        .isEqualTo(inventory);
   }
 
   @Test
