@@ -11,11 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.ForeachFunction;
 import org.apache.spark.sql.Dataset;
@@ -167,6 +169,32 @@ final class BaseVersionTest {
     restartApplication();
     overwriteTable(spark.range(1).toDF());
     assertIds(0);
+  }
+
+  @Test
+  void keepsARivalsAppendAfterTheVersionAtTheStartHasExpired() throws Exception {
+    createWriter(spark.range(2).toDF(), "overwrite").partitionBy("id").save(table.toString());
+    restartApplication();
+    runCommand(table, "run", "--mode=append", "--job-id=a", "--sql=SELECT 0::BIGINT AS id");
+    runCommand(table, "run", "--mode=append", "--job-id=b", "--sql=SELECT 1::BIGINT AS id");
+    runCommand(table, "expire", "--older-than=0s", "--retain-last=1");
+    assertThatThrownBy(() -> overwritePartition(0)).hasMessageContaining("base-version=4");
+    assertIds(0, 0, 1, 1);
+  }
+
+  /** While a machine is suspended, its wall clock advances and the JVM's uptime does not. */
+  @Test
+  void keepsACommitThatWasMadeWhileTheDriverWasSuspended() throws Exception {
+    restartApplication();
+    createWriter(spark.range(1).toDF(), "append").save(inputDirectory.toString());
+    Field startTime = SparkContext.class.getDeclaredField("startTime");
+    startTime.setAccessible(true);
+    startTime.setLong(spark.sparkContext(), Instant.now().minusSeconds(3600).toEpochMilli());
+    try {
+      assertRefused(spark.range(1).toDF(), 1);
+    } finally {
+      restartApplication();
+    }
   }
 
   /** The rival's clock is behind, or it built the version long before it published it. */

@@ -152,6 +152,9 @@ final class BaseVersions {
   private boolean predatesApplication(Table table, Location location) {
     Duration objectAge = table.getStore().findObjectAge(location).orElse(Duration.ZERO);
     RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
-    return objectAge.toMillis() > runtime.getUptime() - startUptimeMillis;
+    // The uptime omits a suspension of the machine, and the wall clock can step back.
+    return objectAge.toMillis() > runtime.getUptime() - startUptimeMillis
+        && objectAge.toMillis()
+            > System.currentTimeMillis() - SparkContext.getOrCreate().startTime();
   }
 }
