@@ -177,6 +177,18 @@ final class CacheRecomputationTest {
   }
 
   @Test
+  void refusesACacheThatWasRecomputedBelowAPublishedCache() {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    Dataset<Row> outer = base.where("id >= 0").cache();
+    outer.count();
+    removePartition(baseId);
+    base.count();
+    assertPublished(outer);
+    assertRefused(base);
+  }
+
+  @Test
   void keepsAPublishedCacheAndItsInputWhenAnotherCacheIsLost(@TempDir Path directory) {
     Dataset<Row> input = spark.range(0, 2000, 1, 3).toDF().cache();
     Dataset<Row> published = addFlag(input).cache();

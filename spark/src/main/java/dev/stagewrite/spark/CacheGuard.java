@@ -169,8 +169,9 @@ final class CacheGuard {
         CacheLocations locations = CacheLocations.readLocations(buffers);
         // The first computation of a missing partition would count as a second one.
         if (locations.isComplete() || cache.isCachedColumnBuffersLoaded()) {
-          PINNED_COMPUTATIONS.putIfAbsent(
-              buffers, new Computation(cache.rowCountStats().sum(), locations));
+          // The outer cache may hold the rows of an earlier computation, so only one is expected.
+          long rowCount = locations.isComplete() ? countRows(cache) : 0;
+          PINNED_COMPUTATIONS.putIfAbsent(buffers, new Computation(rowCount, locations));
         }
       }
     }
