@@ -13,6 +13,8 @@ rows of a refilled input path, and refused the true retry of any checkpoint or R
 | Random values and grown inputs | The user states `if-committed=skip` | Inferring that a difference is harmless |
 
 Substituting the clock changes the plan by which Spark finds a cache, so the caches are substituted first.
+At first every clock had the committed time. `WHERE id <= unix_timestamp()` then selected the committed rows again, and a reused id dropped
+the new ones. So a clock from which a predicate derives has the current time.
 
 **Cost.** Spark 4.1.2 with `local[3]` copied 6 million rows of 10 columns from Parquet to a local table, on a loaded AMD EPYC machine. The variants alternated
 in one JVM, 12 times after 2 warm-ups. A plain copy is the worst case, since the query does nothing else.

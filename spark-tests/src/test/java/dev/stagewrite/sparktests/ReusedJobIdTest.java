@@ -32,6 +32,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,27 @@ final class ReusedJobIdTest {
       })
   void repeatsTheClockOfTheCommittedWrite(String sql) {
     assertOnlyRetryIsSkipped(day -> spark.sql(sql.replace("#", Integer.toString(day))));
+  }
+
+  /** The input gains a row that the committed clock would not select. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, now() AS loaded_at FROM events WHERE time <= now()",
+        "SELECT count_if(time <= now()) AS event_count FROM events",
+        "SELECT id, now() AS time FROM events WHERE time <= (SELECT max(now()) FROM range(1))",
+        "WITH a AS (SELECT now() AS t), b AS (SELECT t + INTERVAL 0 DAY AS cutoff FROM a) SELECT id FROM b, b AS c JOIN events ON time <= c.cutoff",
+        "SELECT id FROM events, (SELECT TIMESTAMP(NULL) AS cutoff UNION ALL SELECT now()) WHERE time <= cutoff"
+      })
+  void selectsRowsByTheCurrentClock(String sql) {
+    Dataset<Row> first = spark.range(1).withColumn("time", functions.lit(Instant.now()));
+    assertOnlyRetryIsSkipped(
+        day -> {
+          first
+              .union(spark.range(1, day).withColumn("time", functions.lit(Instant.now())))
+              .createOrReplaceTempView("events");
+          return spark.sql(sql);
+        });
   }
 
   @Test

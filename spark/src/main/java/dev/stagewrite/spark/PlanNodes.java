@@ -30,7 +30,7 @@ final class PlanNodes {
     return asJava(operator.expressions()).stream().flatMap(PlanNodes::listSubexpressions);
   }
 
-  private static Stream<Expression> listSubexpressions(Expression expression) {
+  static Stream<Expression> listSubexpressions(Expression expression) {
     return Stream.concat(
         Stream.of(expression),
         asJava(expression.children()).stream().flatMap(PlanNodes::listSubexpressions));

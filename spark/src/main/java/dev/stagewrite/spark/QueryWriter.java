@@ -100,7 +100,9 @@ final class QueryWriter {
     try {
       caches =
           executeQuery(
-              expected.queryTime(), unused -> new DigestWrite(expected.queryTime(), actual::set));
+              expected.queryTime(),
+              Instant.now(),
+              unused -> new DigestWrite(expected.queryTime(), actual::set));
     } catch (Exception e) { // Scala throws the checked SparkException undeclared.
       throw describeReusedId(
           result,
@@ -140,7 +142,9 @@ final class QueryWriter {
   private boolean tryExecution(Instant queryTime, int executionCount) {
     try {
       executeQuery(
-          queryTime, caches -> new JobWrite(request, caches, queryTime, this::advanceBase));
+          queryTime,
+          queryTime,
+          caches -> new JobWrite(request, caches, queryTime, this::advanceBase));
       return true;
     } catch (Exception e) { // Scala throws the checked SparkException undeclared.
       if (listCauses(e).anyMatch(JobEndedException.class::isInstance)) {
@@ -170,7 +174,8 @@ final class QueryWriter {
   }
 
   /** Runs the query into a sink, and returns the guard of the caches that it read. */
-  private CacheGuard executeQuery(Instant queryTime, Function<CacheGuard, BatchWrite> sinkFactory) {
+  private CacheGuard executeQuery(
+      Instant queryTime, Instant predicateTime, Function<CacheGuard, BatchWrite> sinkFactory) {
     return session.withActive(
         () -> {
           RddGraph.checkReaderCounts(session, query);
@@ -180,7 +185,7 @@ final class QueryWriter {
                   new ExecutionTable(request, () -> sinkFactory.apply(caches)),
                   Option.empty(),
                   Option.empty());
-          LogicalPlan pinnedQuery = QueryClock.pinClock(session, query, queryTime);
+          LogicalPlan pinnedQuery = QueryClock.pinClock(session, query, queryTime, predicateTime);
           planQuery(
                   session,
                   AppendData.byName(
