@@ -111,6 +111,22 @@ def test_replaces_open_job_that_conflicts(client, table):
     assert list_row_counts(client, table) == [2, 1]
 
 
+@for_each_mode
+def test_earlier_try_commits_after_comparison(client, table, monkeypatch, mode):
+    query = create_query(table, mode, 1)
+    earlier_id = stage_in_killed_try(client, query)
+    compare_job = client.compare_job
+
+    def commit_after_comparison(*arguments):
+        comparison = compare_job(*arguments)
+        client.run_job(query, earlier_id)
+        return comparison
+
+    monkeypatch.setattr(client, "compare_job", commit_after_comparison)
+    assert publish_query(client, query).is_already_committed == (mode == "append")
+    assert list_row_counts(client, table) == ([1] if mode == "append" else [1, 1])
+
+
 def stage_in_killed_try(client, query):
     attempt = replace(ATTEMPT, kill_event=threading.Event())
     attempt.kill_event.set()

@@ -137,13 +137,14 @@ class _Write:
         """Abort a job unless it has committed, and return its final phase."""
         return self.client.abort_job(self.query.table, job_id).phase
 
-    def _finish_job(self, job_id: str) -> JobProgress:
+    def _finish_job(self, job_id: str) -> JobProgress | None:
         """Stage a job before its commit, so that a task that dies publishes nothing."""
         progress = self.client.run_job(
             self.query, job_id, should_commit=False, show_progress=False
         )
         if progress.phase != "STAGED":
-            return progress
+            # This try has requested no commit, so the commit is another try's.
+            return progress if self.is_published_once else None
         self._check_kill_event()
         try:
             return self._commit_job(job_id)
