@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.rest.credentials.ImmutableCredential;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.junit.jupiter.api.Test;
@@ -135,9 +136,15 @@ class CatalogInputTest extends IcebergTestBase {
   private void serveRange(HttpExchange exchange, byte[] content) throws IOException {
     try (exchange) {
       String range = exchange.getRequestHeaders().getFirst("Range");
-      if (range == null
-          || !validToken.equals(exchange.getRequestHeaders().getFirst("X-Amz-Security-Token"))) {
+      if (!validToken.equals(exchange.getRequestHeaders().getFirst("X-Amz-Security-Token"))) {
         exchange.sendResponseHeaders(403, -1);
+        return;
+      }
+      if (range == null) {
+        byte[] metadata = TableMetadataParser.toJson(table.operations().current()).getBytes(UTF_8);
+        exchange.getResponseHeaders().add("ETag", "\"metadata\"");
+        exchange.sendResponseHeaders(200, metadata.length);
+        exchange.getResponseBody().write(metadata);
         return;
       }
       String[] parts = range.split("[=-]", -1);
