@@ -58,6 +58,7 @@ final class JobManager implements JobService {
   private final TermContext context;
   private final Executor planners;
   private final OutcomeReader outcomes;
+  private final AttachmentChecker attachmentChecker;
   private final SubmissionIndex submissions = new SubmissionIndex();
   private volatile boolean isStopped;
 
@@ -100,6 +101,7 @@ final class JobManager implements JobService {
             new JobHistory(environment, tasks, counters),
             saveRegistry,
             this);
+    this.attachmentChecker = new AttachmentChecker(context, planners);
     tasks.scheduleRepeatedly(Scheduler.TICK_INTERVAL, () -> isStopped, scheduler::runTick);
     tasks.scheduleRepeatedly(
         ADOPTION_CHECK_INTERVAL,
@@ -159,8 +161,17 @@ final class JobManager implements JobService {
 
   @Override
   public JobProgress submitJob(JobSubmission submission) {
-    ManagedJob job = findOrStartJob(submission);
     SubmissionKey key = submission.toSubmissionKey();
+    ManagedJob existing = jobs.get(submission.toKey());
+    // A job that is being opened lists or compares its inputs itself.
+    if (existing != null
+        && existing.getState().isActive()
+        && existing.getState() != LifecycleState.OPENING
+        && submissions.findJob(key).isEmpty()
+        && !attachmentChecker.awaitComparison(submission, POLL_TIMEOUT)) {
+      return JobProgress.ofEmpty(submission.toKey(), JobProgress.Phase.PLANNING, null);
+    }
+    ManagedJob job = findOrStartJob(submission);
     if (submissions.findJob(key).isEmpty()) {
       // It waits for a job that is being loaded. The next poll makes the client resend it.
       job.awaitProgress(POLL_TIMEOUT);

@@ -126,6 +126,32 @@ class SubmissionOutcomeTest {
   }
 
   @Test
+  void attachesToRunningJobOnlyIfItsFilesAreUnchanged() throws IOException {
+    Coordinator coordinator = startCoordinator();
+    JobSubmission submission = JobSubmission.of(createRequest());
+    CompletableFuture<JobProgress> firstClient = startClient(submission);
+    waitUntilRunning(coordinator, submission);
+    Files.writeString(directory.resolve("events/first.csv"), "id\n2\n");
+
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .createClient()
+                    .runJob(
+                        submission,
+                        progress ->
+                            assertThat(progress.phase()).isEqualTo(JobProgress.Phase.PLANNING)))
+        .hasMessageContainingAll("first.csv", "since been replaced", "still running");
+
+    addInputFile("first");
+    addInputFile("second");
+    CompletableFuture<JobProgress> attachedClient = startClient(submission);
+    cluster.startWorker(1);
+    assertThat(attachedClient.join().rowCount()).isEqualTo(1);
+    assertThat(firstClient.join().rowCount()).isEqualTo(1);
+  }
+
+  @Test
   void resendsRestartThatFailoverLost() throws IOException {
     Coordinator first = startCoordinator();
     cluster.startCoordinator();
