@@ -14,3 +14,6 @@ The prediction may be wrong, because a plan is accepted only if its scans exclud
 one of four days sends requests for one file. A wrong prediction costs another planning pass.
 
 A column that the files also store prunes nothing here. Trusting the directory would silently drop the rows of a file that contradicts it.
+
+Reading the other schemas only after a failure was not enough. `note IN (SELECT note FROM events WHERE day = 2)` bound the inner `note` to the outer table if
+only excluded files had that column, and matched every row. Such subqueries and natural joins now read one footer of each excluded directory.

@@ -48,6 +48,13 @@ public final class BinaryTextSource extends RetypedSource {
     names.removeAll(
         listNames(
             query.findNodes(SqlExpression.ColumnReference.class, node -> !isEncodedColumn(node))));
+    // The rewritten call would also accept a number, which encode refuses.
+    names.retainAll(
+        sources.values().stream()
+            .flatMap(source -> source.getColumns().stream())
+            .filter(column -> column.type().equals(SqlType.VARCHAR))
+            .map(column -> SqlTypes.foldName(column.name()))
+            .collect(Collectors.toSet()));
     if (names.isEmpty()
         || query.hasNode(SqlNode.class, BinaryTextSource::usesImplicitNames)
         || query.hasNode(
@@ -69,6 +76,8 @@ public final class BinaryTextSource extends RetypedSource {
             query,
             node ->
                 isEncodedColumn(node)
+                        && names.containsAll(
+                            listNames(node.findNodes(SqlExpression.ColumnReference.class)))
                     ? new SqlExpression.Call(
                         "unhex", List.of(((SqlExpression.Call) node).withName("hex")))
                     : node);

@@ -10,7 +10,13 @@ import dev.stagewrite.query.input.PinnedInput;
 import dev.stagewrite.query.plan.QueryPlan;
 import dev.stagewrite.query.plan.ScanSource;
 import dev.stagewrite.query.predicate.InputFilter;
+import dev.stagewrite.query.syntax.FromItem;
+import dev.stagewrite.query.syntax.Query;
+import dev.stagewrite.query.syntax.QueryBody;
+import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlParser;
+import dev.stagewrite.query.syntax.TableSource;
+import dev.stagewrite.query.type.SqlTypes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +61,56 @@ final class DirectoryPruner {
 
   /** Plans {@code sql}, which must stay within the sandbox. */
   Pass planQuery(Engine engine, String sql) {
+    Pass pass = planPredictedDirectories(engine, sql);
+    boolean excludesDirectories =
+        inputs.entrySet().stream()
+            .anyMatch(
+                input ->
+                    !input
+                        .getValue()
+                        .listDirectories()
+                        .equals(pass.directories().get(input.getKey())));
+    return excludesDirectories
+            && mayDependOnOtherColumns(SqlParser.parseQuery(engine, sql), pass.sources())
+        ? planDirectories(pass.directories(), /* readsOtherSchemas= */ true)
+        : pass;
+  }
+
+  /**
+   * Returns whether a column that only excluded files have could change the meaning of {@code
+   * query}. Without it, a subquery's name binds to an outer table, and a natural join loses a key.
+   */
+  private static boolean mayDependOnOtherColumns(Query query, Map<String, InputSource> sources) {
+    return query.hasNode(
+            TableSource.JoinedTables.class,
+            join -> join.matching() == TableSource.JoinedTables.Matching.NATURAL)
+        || query.findNodes(QueryBody.Select.class).stream()
+            .flatMap(select -> select.findNodes(Query.class).stream())
+            .anyMatch(
+                subquery ->
+                    subquery.hasNode(
+                        QueryBody.Select.class, select -> hasUnknownName(select, sources)));
+  }
+
+  /** Returns whether an unqualified name in {@code select} is no column of its own inputs. */
+  private static boolean hasUnknownName(QueryBody.Select select, Map<String, InputSource> sources) {
+    Set<String> columnNames = new HashSet<>();
+    for (FromItem item : select.from().listTables()) {
+      if (item.source() instanceof TableSource.NamedTable table
+          && sources.containsKey(table.getName())) {
+        requireNonNull(sources.get(table.getName()))
+            .getColumns()
+            .forEach(column -> columnNames.add(SqlTypes.foldName(column.name())));
+      }
+    }
+    return select.findOwnNodes(SqlExpression.ColumnReference.class).stream()
+        .anyMatch(
+            reference ->
+                reference.path().size() == 1
+                    && !columnNames.contains(SqlTypes.foldName(reference.getName())));
+  }
+
+  private Pass planPredictedDirectories(Engine engine, String sql) {
     Map<String, Set<String>> directories = new HashMap<>();
     inputs.forEach(
         (name, input) ->
@@ -80,21 +136,21 @@ final class DirectoryPruner {
               directories.put(name, input.isPartitioned() ? Set.of() : input.listDirectories()));
       pass = retryWithOtherSchemas(directories, e);
     }
-    return planDirectories(listNeededDirectories(pass));
+    return planDirectories(listNeededDirectories(pass), /* readsOtherSchemas= */ false);
   }
 
   /** Other files can change a type, and so a filter. The directories only grow, so this ends. */
-  private Pass planDirectories(Map<String, Set<String>> directories) {
+  private Pass planDirectories(Map<String, Set<String>> directories, boolean readsOtherSchemas) {
     Pass pass;
     try {
-      pass = runPass(directories, /* readsOtherSchemas= */ false);
+      pass = runPass(directories, readsOtherSchemas);
     } catch (StagewriteException e) {
       // The query may name a column that only excluded files have, which is NULL in the others.
       pass = retryWithOtherSchemas(directories, e);
     }
     Map<String, Set<String>> needed = listNeededDirectories(pass);
     needed.forEach((name, set) -> set.addAll(requireNonNull(directories.get(name))));
-    return needed.equals(directories) ? pass : planDirectories(needed);
+    return needed.equals(directories) ? pass : planDirectories(needed, readsOtherSchemas);
   }
 
   private Pass retryWithOtherSchemas(

@@ -150,10 +150,12 @@ final class FileSources {
 
   /**
    * Returns the directories in which a row can satisfy all filters of one of {@code scans}. Only
-   * the partition columns of {@code source} count: a stored column may contradict its directory.
+   * the partition columns of {@code source} count: a stored column may contradict its directory. A
+   * file without rows can give such a column another type, and so other values, than the listing.
    */
   Set<String> selectDirectories(InputSource source, List<List<InputFilter>> scans) {
     List<String> partitionNames = source.getPartitionColumns();
+    List<Column> listedColumns = getDirectoryColumns();
     RowPredicate predicate =
         RowPredicate.ofAny(
             scans.stream()
@@ -165,7 +167,9 @@ final class FileSources {
               Map<String, @Nullable String> values = getValues(directory);
               return predicate.mayMatch(
                   column ->
-                      partitionNames.contains(column.name()) && values.containsKey(column.name())
+                      partitionNames.contains(column.name())
+                              && listedColumns.contains(column)
+                              && values.containsKey(column.name())
                           ? ValueRange.ofConstant(column.type(), values.get(column.name()))
                           : ValueRange.UNKNOWN);
             })

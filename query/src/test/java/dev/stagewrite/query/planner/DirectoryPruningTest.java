@@ -150,12 +150,31 @@ class DirectoryPruningTest extends QueryTestBase {
   }
 
   @Test
-  void columnOfOnlyExcludedFilesIsNull() {
+  void fileWithoutRowsThatChangesTheDirectoryTypeLosesNoRow() {
+    fixture.addFile("sales", "month=01/0.parquet", "SELECT 1 AS id");
+    fixture.addFile("sales", "month=10/0.parquet", "SELECT 10 AS id");
+    fixture.addFile("sales", "month=3/0.parquet", "SELECT 3 AS id WHERE false");
+
+    Job job =
+        fixture.openJob(
+            fixture.createRequest("SELECT id FROM sales WHERE month IN ('01', '3', '10')"));
+    fixture.runJob(job, 1);
+
+    fixture.assertSameRows(job.getTable(), "SELECT unnest([1, 10]) AS id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, note FROM events WHERE day = '2027-01-02'",
+        "SELECT count(*) AS n FROM (SELECT 'y' AS note) WHERE note IN (SELECT note FROM events WHERE day = '2027-01-02')",
+        "SELECT count(*) AS n FROM events NATURAL JOIN (SELECT 2 AS id, 'y' AS note) WHERE day = '2027-01-02'"
+      })
+  void columnOfOnlyExcludedFilesIsNull(String sql) {
     fixture.addFile("events", "day=2027-01-05/0.parquet", "SELECT 5::BIGINT AS id, 'x' AS note");
     fixture.executeSql("ALTER TABLE events ADD note VARCHAR");
 
-    fixture.runAndCompare(
-        fixture.createRequest("SELECT id, note FROM events WHERE day = '2027-01-02'"), 1);
+    fixture.runAndCompare(fixture.createRequest(sql), 1);
   }
 
   @Test

@@ -47,6 +47,13 @@ class InvalidTextTest extends QueryTestBase {
   }
 
   @Test
+  void encodeRefusesNumbers() {
+    assertThatThrownBy(
+            () -> fixture.openJob(fixture.createRequest("SELECT encode(id) AS bytes FROM events")))
+        .hasMessageContaining("encode(INTEGER)");
+  }
+
+  @Test
   void encodeReturnsTheStoredBytes() {
     Job job =
         fixture.openJob(
