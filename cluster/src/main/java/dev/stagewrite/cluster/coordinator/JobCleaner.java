@@ -71,15 +71,7 @@ final class JobCleaner {
               logFailure(key, failure);
               removeFromBacklog(key);
             });
-    Environment withoutSleep =
-        new Environment(
-            environment.store(),
-            environment.clock(),
-            duration -> {},
-            environment.random(),
-            environment.parallelism(),
-            environment.catalogs(),
-            environment.exchange());
+    Environment withoutSleep = environment.withSleeper(duration -> {});
     Runnable cleanup =
         () -> {
           collectGarbage(withoutSleep, key);

@@ -28,11 +28,7 @@ public final class ObjectStores {
 
   /** As above, with other credentials for the prefixes of {@code routes}. */
   public static ObjectStore fromVariables(Map<String, String> variables, CredentialRoutes routes) {
-    List<String> entries =
-        Stream.of(variables.getOrDefault(ALLOWED_LOCATIONS_VARIABLE, "").split(","))
-            .map(String::strip)
-            .filter(text -> !text.isEmpty())
-            .toList();
+    List<String> entries = splitEntries(variables, ALLOWED_LOCATIONS_VARIABLE);
     if (entries.isEmpty() && variables.containsKey(ALLOWED_LOCATIONS_VARIABLE)) {
       throw StagewriteException.ofInvalidInput(
           "%s is set but names no location. To allow every location, set it to 's3://,/'",
@@ -48,6 +44,14 @@ public final class ObjectStores {
                 .map(Location::parse)
                 .toList(),
             entries.contains(ALL_BUCKETS));
+  }
+
+  /** Returns the comma-separated entries of the variable {@code name}; none if it is not set. */
+  public static List<String> splitEntries(Map<String, String> variables, String name) {
+    return Stream.of(variables.getOrDefault(name, "").split(","))
+        .map(String::strip)
+        .filter(text -> !text.isEmpty())
+        .toList();
   }
 
   /** As {@link #fromVariables}, for a node's own locations: it ignores the allowed locations. */

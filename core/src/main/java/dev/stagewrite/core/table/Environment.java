@@ -4,10 +4,12 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.ObjectStores;
 import java.security.SecureRandom;
 import java.time.Clock;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -17,6 +19,7 @@ import java.util.random.RandomGenerator;
  * Safety depends on neither the clock nor the sleeper.
  *
  * @param random must be thread-safe, and must not repeat in another process
+ * @param plainPrefixes the prefixes that the user declares to lie inside no table
  */
 public record Environment(
     ObjectStore store,
@@ -25,7 +28,11 @@ public record Environment(
     RandomGenerator random,
     Parallelism parallelism,
     Catalogs catalogs,
-    ExchangeStorage exchange) {
+    ExchangeStorage exchange,
+    List<Location> plainPrefixes) {
+  /** The environment variable with the {@link #plainPrefixes}, separated by commas. */
+  public static final String PLAIN_PREFIXES_VARIABLE = "STAGEWRITE_PLAIN_PREFIXES";
+
   private static final int REQUEST_CONCURRENCY = 64;
 
   /** Creates an environment without catalogs. */
@@ -35,14 +42,26 @@ public record Environment(
       Sleeper sleeper,
       RandomGenerator random,
       Parallelism parallelism) {
-    this(store, clock, sleeper, random, parallelism, Catalogs.NONE, ExchangeStorage.STORE_ONLY);
+    this(
+        store,
+        clock,
+        sleeper,
+        random,
+        parallelism,
+        Catalogs.NONE,
+        ExchangeStorage.STORE_ONLY,
+        List.of());
   }
 
   /** Returns the production environment for the store that the environment variables describe. */
   public static Environment fromVariables(Map<String, String> variables) {
     Catalogs catalogs = Catalogs.fromVariables(variables);
     return of(ObjectStores.fromVariables(variables, catalogs.getCredentialRoutes()))
-        .withCatalogs(catalogs);
+        .withCatalogs(catalogs)
+        .withPlainPrefixes(
+            ObjectStores.splitEntries(variables, PLAIN_PREFIXES_VARIABLE).stream()
+                .map(Location::parse)
+                .toList());
   }
 
   /** Returns the production environment for {@code store}. */
@@ -57,17 +76,32 @@ public record Environment(
 
   /** Returns a copy with another store. */
   public Environment withStore(ObjectStore newStore) {
-    return new Environment(newStore, clock, sleeper, random, parallelism, catalogs, exchange);
+    return new Environment(
+        newStore, clock, sleeper, random, parallelism, catalogs, exchange, plainPrefixes);
   }
 
   /** Returns a copy with other catalogs. */
   public Environment withCatalogs(Catalogs newCatalogs) {
-    return new Environment(store, clock, sleeper, random, parallelism, newCatalogs, exchange);
+    return new Environment(
+        store, clock, sleeper, random, parallelism, newCatalogs, exchange, plainPrefixes);
   }
 
   /** Returns a copy for a worker, which may keep single copies of exchange data. */
   public Environment withExchange(ExchangeStorage newExchange) {
-    return new Environment(store, clock, sleeper, random, parallelism, catalogs, newExchange);
+    return new Environment(
+        store, clock, sleeper, random, parallelism, catalogs, newExchange, plainPrefixes);
+  }
+
+  /** Returns a copy with another sleeper. */
+  public Environment withSleeper(Sleeper newSleeper) {
+    return new Environment(
+        store, clock, newSleeper, random, parallelism, catalogs, exchange, plainPrefixes);
+  }
+
+  /** Returns a copy with other {@link #plainPrefixes}. */
+  public Environment withPlainPrefixes(List<Location> newPrefixes) {
+    return new Environment(
+        store, clock, sleeper, random, parallelism, catalogs, exchange, List.copyOf(newPrefixes));
   }
 
   /** Returns a new random UUID in text form. */

@@ -54,8 +54,7 @@ public final class InputListing {
       Environment environment, String name, Location prefix, @Nullable InputGlob glob) {
     Supplier<List<ObjectInfo>> listing =
         environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
-    boolean areAncestorsReadable =
-        TableDirectories.checkAncestors(environment, name, prefix, /* namesFiles= */ glob != null);
+    boolean areAncestorsReadable = TableDirectories.checkAncestors(environment, name, prefix);
     if (prefix.isLocal()) {
       listLinks(name, prefix.toPath())
           .forEach(link -> TableDirectories.checkAncestors(environment, name, link));

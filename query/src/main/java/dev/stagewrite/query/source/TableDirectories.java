@@ -11,9 +11,11 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.TableLayout;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -37,24 +39,25 @@ final class TableDirectories {
       Pattern.compile("(?s)(data|_exchange|[^/]+=[^/]*)(/.*)?");
 
   private static final Pattern DELTA_DATA_PATTERN =
-      Pattern.compile("(?s)(_change_data|[A-Za-z0-9]{2}|[^/]+=[^/]*)(/.*)?");
+      Pattern.compile("(?s)(_change_data|[^/]+=[^/]*)(/.*)?|[A-Za-z0-9]{2}(/[^/]+[.=].*)?");
   private static final Pattern PARTITION_PATTERN = Pattern.compile("(?s)[^/]+=.*");
 
   /** The paths that Iceberg's libraries, Stagewrite and Hudi give to data files. */
   private static final Pattern TABLE_FILE_PATTERN =
       Pattern.compile(
-          "(?s).*/(data/(.*/)?[0-9]+-([0-9]+-)?UUID(-[0-9]+)*|UUID-[0-9]+_[-0-9]+_[0-9]{14,17})\\.parquet"
+          "(?s).*/(data/(.*/)?[0-9]+-([0-9]+-)?UUID(-[0-9]+)*|UUID(-[0-9]+)?_[-0-9]+_[0-9]{14,17})\\.parquet"
               .replace("UUID", "[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}"));
 
   private volatile boolean isAccessDenied;
 
+  /** The denied ancestors at which a table would have data files below the prefix. */
+  private final NavigableSet<Location> deniedRoots = new ConcurrentSkipListSet<>();
+
   private final ObjectStore store;
   private final String name;
   private final Location prefix;
-  private final boolean namesFiles;
 
-  private TableDirectories(ObjectStore store, String name, Location prefix, boolean namesFiles) {
-    this.namesFiles = namesFiles;
+  private TableDirectories(ObjectStore store, String name, Location prefix) {
     this.store = store;
     this.name = name;
     this.prefix = prefix;
@@ -71,22 +74,30 @@ final class TableDirectories {
 
   /**
    * Looks for a table's metadata, and for an unfinished write, in the directories above {@code
-   * prefix}. Returns false if access to any of them was denied.
+   * prefix}. Returns false if access to any of them was denied. The files of a table cannot be told
+   * from plain ones, so a prefix that is named like a data directory of a denied ancestor is
+   * refused, unless it is at or below one of {@link Environment#plainPrefixes}.
    */
   static boolean checkAncestors(Environment environment, String name, Location prefix) {
-    return checkAncestors(environment, name, prefix, /* namesFiles= */ false);
-  }
-
-  /** With {@code namesFiles}, the user has chosen the files, so a log may be unreadable. */
-  static boolean checkAncestors(
-      Environment environment, String name, Location prefix, boolean namesFiles) {
-    TableDirectories checker = new TableDirectories(environment.store(), name, prefix, namesFiles);
+    TableDirectories checker = new TableDirectories(environment.store(), name, prefix);
     Location resolved = InputListing.resolveLinks(prefix);
     List<Runnable> probes = new ArrayList<>();
     for (Location ancestor : resolved.listAncestors()) {
       checker.addProbes(ancestor, resolved.uri().substring(ancestor.uri().length() + 1), probes);
     }
-    environment.parallelism().forEach(probes, checker::runProbe);
+    environment.parallelism().forEach(probes, Runnable::run);
+    if (!checker.deniedRoots.isEmpty()
+        && environment.plainPrefixes().stream()
+            .map(InputListing::resolveLinks)
+            .noneMatch(plain -> plain.equals(resolved) || plain.relativize(resolved).isPresent())) {
+      throw StagewriteException.ofInvalidInput(
+          "Input '%s' at %s may be a directory of a table at %s, with uncommitted or deleted files, because access to the metadata there is denied. Allow reading and listing it, or name the files to read. If the input belongs to no table, add %s to %s where the job is planned (on a cluster, on the coordinators)",
+          name,
+          prefix,
+          checker.deniedRoots.first(),
+          InputGlob.parseGlob(name, resolved).map(InputGlob::getPrefix).orElse(resolved),
+          Environment.PLAIN_PREFIXES_VARIABLE);
+    }
     return !checker.isAccessDenied;
   }
 
@@ -122,24 +133,35 @@ final class TableDirectories {
   }
 
   private void addProbes(Location root, String path, List<Runnable> probes) {
+    // Any path can be a partition of Hudi, but its format prescribes names for checkFileName.
     probes.add(
         () ->
-            checkOtherTable(
-                root,
-                "Hudi",
-                store.headObject(root.resolve(".hoodie/hoodie.properties")).isPresent()));
+            runProbe(
+                () ->
+                    checkOtherTable(
+                        root,
+                        "Hudi",
+                        store.headObject(root.resolve(".hoodie/hoodie.properties")).isPresent())));
+    Consumer<Runnable> addRequiredProbe =
+        probe ->
+            probes.add(
+                () -> {
+                  if (!runProbe(probe)) {
+                    deniedRoots.add(root);
+                  }
+                });
     if (ICEBERG_DATA_PATTERN.matcher(path).matches()) {
-      probes.add(() -> checkIcebergTable(root));
+      addRequiredProbe.accept(() -> checkIcebergTable(root));
     }
     boolean isLinkedFile =
         prefix.isLocal() && !path.contains("/") && Files.isRegularFile(prefix.toPath());
     if (isLinkedFile || DELTA_DATA_PATTERN.matcher(path).matches()) {
-      probes.add(() -> checkLog(root, path, "Delta", "_delta_log"));
+      addRequiredProbe.accept(() -> checkLog(root, "Delta", "_delta_log"));
     }
     if (isLinkedFile || PARTITION_PATTERN.matcher(path).matches()) {
-      probes.add(() -> checkLog(root, path, "Hudi", ".hoodie"));
-      probes.add(() -> checkLog(root, path, "Spark streaming", "_spark_metadata"));
-      probes.add(() -> checkUnfinishedWrite(root, path));
+      addRequiredProbe.accept(() -> checkLog(root, "Hudi", ".hoodie"));
+      addRequiredProbe.accept(() -> checkLog(root, "Spark streaming", "_spark_metadata"));
+      addRequiredProbe.accept(() -> checkUnfinishedWrite(root, path));
     }
   }
 
@@ -157,18 +179,8 @@ final class TableDirectories {
     }
   }
 
-  /** The files of a table's partition cannot be told from plain ones by their names or contents. */
-  private void checkLog(Location root, String path, String format, String logName) {
-    boolean isPartition =
-        Arrays.stream(path.split("/", -1))
-            .allMatch(segment -> PARTITION_PATTERN.matcher(segment).matches());
-    if (!runProbe(() -> checkOtherTable(root, format, hasObjects(root.resolve(logName))))
-        && isPartition
-        && !namesFiles) {
-      throw StagewriteException.ofInvalidInput(
-          "Input '%s' at %s may be a partition of a %s table, with uncommitted or deleted files, because listing %s is denied. Allow that listing, or name the files to read",
-          name, prefix, format, root.resolve(logName));
-    }
+  private void checkLog(Location root, String format, String logName) {
+    checkOtherTable(root, format, hasObjects(root.resolve(logName)));
   }
 
   private void checkOtherTable(Location root, String format, boolean isTable) {

@@ -18,17 +18,31 @@ class AllowedLocationsTest {
 
   private void checkAncestors(String path) {
     Map<String, String> variables =
-        Map.of(ObjectStores.ALLOWED_LOCATIONS_VARIABLE, directory.resolve("allowed").toString());
+        Map.of(
+            ObjectStores.ALLOWED_LOCATIONS_VARIABLE,
+            directory.resolve("allowed") + "," + directory.resolve("data"),
+            Environment.PLAIN_PREFIXES_VARIABLE,
+            "s3://other, "
+                + directory.resolve("data/plain")
+                + ","
+                + directory.resolve("allowed/table"));
     TableDirectories.checkAncestors(
-        Environment.of(ObjectStores.fromVariables(variables)),
-        "events",
-        Location.of(directory.resolve(path)));
+        Environment.fromVariables(variables), "events", Location.of(directory.resolve(path)));
   }
 
   @Test
   void prefixNeedsNoAccessToItsAncestors() throws IOException {
     Files.createDirectories(directory.resolve("allowed/events/day=1"));
     assertThatCode(() -> checkAncestors("allowed/events/day=1")).doesNotThrowAnyException();
+  }
+
+  @Test
+  void dataDirectoryOfDeniedAncestorNeedsDeclaration() throws IOException {
+    Files.createDirectories(directory.resolve("data/plain/events"));
+
+    assertThatCode(() -> checkAncestors("data/plain/events")).doesNotThrowAnyException();
+    assertThatThrownBy(() -> checkAncestors("data/plain2"))
+        .hasMessageContaining(Environment.PLAIN_PREFIXES_VARIABLE);
   }
 
   @Test

@@ -55,7 +55,8 @@ class InputEvidenceTest extends InputTestBase {
     ObjectStore store = new GatewayStore();
     Location root = Location.parse("s3://bucket/t");
     store.putObject(root.resolve(file), Payload.of(new byte[1]), WriteCondition.NONE);
-    return new InputLocator(Environment.of(store)).locateInput("t", List.of(root.resolve(input)));
+    return new InputLocator(Environment.of(store).withPlainPrefixes(List.of(root)))
+        .locateInput("t", List.of(root.resolve(input)));
   }
 
   @Test
