@@ -15,4 +15,8 @@ class InMemoryObjectStoreTest extends ObjectStoreContract {
   protected Location getRoot() {
     return Location.of("bucket", "root");
   }
+
+  /** Excludes this part of the contract, because the store has no clock. */
+  @Override
+  void reportsTheAgeOfAnObject() {}
 }
