@@ -16,6 +16,7 @@ import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import dev.stagewrite.query.syntax.SqlExpression.Star;
 import dev.stagewrite.query.syntax.SqlExpression.Subquery;
 import dev.stagewrite.query.syntax.SqlNode;
+import dev.stagewrite.query.syntax.SyntaxPrinter;
 import dev.stagewrite.query.syntax.TableSource.DerivedTable;
 import dev.stagewrite.query.syntax.TableSource.JoinedTables;
 import dev.stagewrite.query.syntax.TableSource.NoTable;
@@ -77,15 +78,24 @@ public final class CorrelatedIntervalGuard {
     return result;
   }
 
-  /** Omits the SELECTs that add markers, so that the indexes are the same in every version. */
+  /**
+   * Omits the SELECTs that add markers, and those that DuckDB adds around VALUES each time that it
+   * prints them, so that the indexes are the same in every version.
+   */
   private static List<Query> listSelects(AnalysisContext context) {
     return context.findNodes(Query.class).stream()
         .filter(
             query ->
                 query.body() instanceof Select select
                     && !(select.from().source() instanceof NoTable)
-                    && !addsMarker(select))
+                    && !addsMarker(select)
+                    && !copiesOneTable(query, select.from()))
         .toList();
+  }
+
+  private static boolean copiesOneTable(Query query, FromItem from) {
+    return !(from.source() instanceof JoinedTables)
+        && query.equals(new Query(new Select(List.of(new Item(new Star())), from)));
   }
 
   private static boolean addsMarker(Select select) {
@@ -208,7 +218,10 @@ public final class CorrelatedIntervalGuard {
                     ? new ColumnReference(
                         Stream.concat(Stream.of(tableName), column.path().stream()).toList())
                     : ((FromItem) node).withAlias(tableName));
-    return probe.tryBind().listStructure().equals(context.getPlan().listStructure());
+    // Printing adds a projection above VALUES, so both plans must come from printed trees.
+    AnalysisContext baseline =
+        context.withSql(SyntaxPrinter.formatQuery(context.getEngine(), context.getQuery()));
+    return probe.tryBind().listStructure().equals(baseline.getPlan().listStructure());
   }
 
   /** The stars of subqueries and of count(t.*) do not see the marker. */

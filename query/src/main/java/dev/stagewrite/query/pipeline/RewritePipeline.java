@@ -94,12 +94,13 @@ public final class RewritePipeline {
           new RewriteRule("random_conditions", QueryGuards::rewriteRandomCalls),
           new RewriteRule("row_samples", TableGuards::rewriteSamples),
           new RewriteRule("outer_row_counts", TableGuards::rewriteRowCounts),
+          // The row numbers that the next rule adds only identify rows, and need no order.
+          OrderRefusals.CORRELATED_ORDER,
           new RewriteRule("outer_asof_joins", OuterAsofGuard::rewriteQuery),
           new RewriteRule("positional_keys", QueryGuards::rewritePositionalKeys),
           new RewriteRule("distinct_unnests", QueryGuards::rewriteDistinctUnnests),
           new RewriteRule("sorted_ctes", QueryGuards::materializeSortedCtes),
           DistinctOnFilters.RULE,
-          OrderRefusals.CORRELATED_ORDER,
           OrderRefusals.SIGNED_ZEROS,
           ofCheck("remaining_defects", TypedGuards::refuseRemainingDefects));
 

@@ -9,8 +9,10 @@ import dev.stagewrite.query.syntax.Query;
 import dev.stagewrite.query.syntax.QueryBody.Select;
 import dev.stagewrite.query.syntax.SqlExpression;
 import dev.stagewrite.query.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.query.syntax.SqlExpression.Lambda;
 import dev.stagewrite.query.syntax.SqlExpression.Literal;
 import dev.stagewrite.query.syntax.SqlExpression.Parameter;
+import dev.stagewrite.query.syntax.SqlExpression.Star;
 import dev.stagewrite.query.syntax.SqlNode;
 import dev.stagewrite.query.syntax.SqlParser;
 import dev.stagewrite.query.syntax.TableSource.DerivedTable;
@@ -66,13 +68,17 @@ public final class Template {
     return substituteArguments(query, List.of(arguments));
   }
 
-  /** Copies the operands to their placeholders, unless a repeated one is large or volatile. */
+  /**
+   * Copies the operands to their placeholders, unless a repeated one is large or volatile, or has
+   * COLUMNS with a lambda, whose copies DuckDB takes for different expressions.
+   */
   public SqlExpression createExpression(SqlExpression... operands) {
     Set<String> seenNames = new HashSet<>();
     for (Parameter parameter : query.findNodes(Parameter.class)) {
       SqlExpression operand = operands[getIndex(parameter)];
       if (!seenNames.add(parameter.name())
           && (operand.listNodes().size() > MAXIMUM_COPIED_NODE_COUNT
+              || operand.hasNode(Star.class, star -> star.hasNode(Lambda.class))
               || Expressions.isVolatile(operand))) {
         return createLet(operands);
       }

@@ -180,6 +180,14 @@ class RewritePipelineTest {
   }
 
   @Test
+  void acceptsACorrelatedOuterAsofJoin() {
+    String sql =
+        "SELECT id, (SELECT count(*) FROM (SELECT 1 AS k) a ASOF RIGHT JOIN (FROM t WHERE id <= o.id) b ON k = b.id AND k >= b.id) AS n FROM t o";
+    assertThat(queryRows(RewritePipeline.rewriteQuery(analyzeSql(sql)).getSql()))
+        .isEqualTo("1|1;2|2");
+  }
+
+  @Test
   void analyzesAnUnchangedQueryOnce() {
     AnalysisContext context =
         analyzeSql(
