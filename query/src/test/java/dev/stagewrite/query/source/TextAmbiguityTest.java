@@ -58,4 +58,39 @@ class TextAmbiguityTest extends TextTestBase {
       fixture.csvOptions.clear();
     }
   }
+
+  @Test
+  void refusesUnsampledFileOfTimeRanges() {
+    String sample = "id,v\n1,13.01.2027 08:00+01:00\n";
+    String row = "2,13.01.2027 08:00-10:00\n";
+    PinnedInput input = pinFile("t.csv", sample);
+    assertThat(readUnsampled(input, sample + row))
+        .isEqualTo(fixture.readRows(pinFile("t.csv", sample + row)));
+    assertThat(readUnsampled(pinFile("t.csv", sample, "type.v=TIMESTAMPTZ"), "id,v\n" + row))
+        .hasSize(1);
+    assertInvalid(
+        () -> readUnsampled(input, "id,v\n" + row),
+        "later-t.csv",
+        "line 2",
+        "08:00-10:00",
+        "type.v=TIMESTAMPTZ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"header=true", "error-column=e", "type.v=DOUBLE"})
+  void refusesFirstDecimalCommaAfterFileHead(String option) {
+    String sample = "id,v\n1,\"2,5\"\n1,\"2,125\"\n";
+    String head = "id,v\n1,1.000\n" + "1234567890123,7\n".repeat(20_000);
+    String unsampled = head + "1,\"1,5\"\n";
+    assertThat(readUnsampled(pinFile("t.csv", sample, option, "decimal=comma"), unsampled).get(0))
+        .contains("1000");
+    PinnedInput input = pinFile("t.csv", sample, option);
+    assertThat(readUnsampled(input, head + "1,\"1,234.5\"\n")).hasSize(20_002);
+    assertInvalid(
+        () -> readUnsampled(input, unsampled),
+        "later-t.csv",
+        "line 20003",
+        "'1,5'",
+        "decimal=comma");
+  }
 }

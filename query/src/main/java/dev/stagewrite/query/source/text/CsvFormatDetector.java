@@ -8,15 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the format of one undeclared column of one file, or the reason why it is ambiguous. */
 final class CsvFormatDetector {
-  /** A date with a range such as 08:00-10:00, whose end also parses as a UTC offset. */
-  private static final Pattern TIME_RANGE_PATTERN =
-      Pattern.compile("(?i)[^:]{6,20}\\h\\d\\d?:\\d\\d(\\h?[AP]M)?(?<space>\\h?)-\\d\\d(:\\d\\d)?");
-
   private final TextOptions options;
   private final Set<ValueFormat> formats;
   private @Nullable String ambiguousValue;
@@ -63,7 +58,7 @@ final class CsvFormatDetector {
 
   private void trackTimeRanges(String text) {
     if (hasOnlyTimeRanges) {
-      Matcher match = TIME_RANGE_PATTERN.matcher(text);
+      Matcher match = CsvCellConverter.TIME_RANGE_PATTERN.matcher(text);
       hasOnlyTimeRanges = match.matches();
       if (!hasOnlyTimeRanges) {
         timeRange = null;

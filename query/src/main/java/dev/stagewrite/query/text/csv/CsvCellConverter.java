@@ -22,6 +22,10 @@ public final class CsvCellConverter {
   private static final Pattern DECIMAL_POINT_PATTERN =
       Pattern.compile("[-+−]?\\d+\\.\\d+([eE].*)?");
 
+  /** A date with a range such as 08:00-10:00, whose end also parses as a UTC offset. */
+  public static final Pattern TIME_RANGE_PATTERN =
+      Pattern.compile("(?i)[^:]{6,20}\\h\\d\\d?:\\d\\d(\\h?[AP]M)?(?<space>\\h?)-\\d\\d(:\\d\\d)?");
+
   /** Holds the dates of a few years, which take far longer to parse than to look up. */
   private static final int MAXIMUM_CACHE_SIZE = 1024;
 
@@ -153,7 +157,7 @@ public final class CsvCellConverter {
       return text;
     }
     String spelling = spellingsByText.get(text);
-    if (spelling == null) {
+    if (spelling == null && !hasUnexpectedDecimalComma(text)) {
       List<ValueFormat.Value> readings = listReadings(text);
       if (isDeclared
           ? readings.size() <= 1
@@ -170,6 +174,17 @@ public final class CsvCellConverter {
       }
     }
     return spelling;
+  }
+
+  /**
+   * Returns whether {@code text} needs a decimal comma, although this converter reads 1.000 as 1.
+   */
+  private boolean hasUnexpectedDecimalComma(String text) {
+    return decimalSeparator == '.'
+        && formats.contains(ValueFormat.COMMA)
+        && ValueFormat.COMMA.parseValue(text, isDeclared) != null
+        && ValueFormat.POINT.parseValue(text, isDeclared) == null
+        && !listReadings(text).isEmpty();
   }
 
   private List<ValueFormat.Value> listReadings(String text) {
@@ -195,7 +210,7 @@ public final class CsvCellConverter {
   @Nullable String findAmbiguity(String text) {
     List<ValueFormat.Value> readings = listReadings(text);
     if (!readings.isEmpty()) {
-      return readings.size() > 1 ? describeProblem(text) : null;
+      return readings.size() > 1 || hasUnexpectedDecimalComma(text) ? describeProblem(text) : null;
     }
     for (ValueFormat format : narrowFormats(options, column, delimiter, new ValueSample())) {
       ValueFormat.Value value =
@@ -215,6 +230,10 @@ public final class CsvCellConverter {
 
   /** Describes why {@code text} was rejected, with the option that accepts it. */
   public String describeProblem(String text) {
+    if (hasUnexpectedDecimalComma(text)) {
+      return "column '%s' is ambiguous: '%s' implies a decimal comma, but its file is read with a decimal point. Pass %s (or point)"
+          .formatted(column.name(), text, options.formatArgument("decimal=comma"));
+    }
     if (isInferredNumber && convertText(text) != null) {
       return "the quoted value '%s' of column '%s' may be a code, which %s would alter. Pass %s (or VARCHAR)"
           .formatted(

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,12 +102,43 @@ public final class CsvRowReader implements RowReader {
         }
       }
     }
+    for (int index = 0; index < cells.length; index++) {
+      refuseTimeRanges(columns.get(index), samples.get(index));
+    }
     return IntStream.range(0, cells.length)
         .mapToObj(
             index ->
                 CsvCellConverter.narrowFormats(
                     options, columns.get(index), layout.delimiter(), samples.get(index)))
         .toList();
+  }
+
+  /**
+   * Refuses an inferred TIMESTAMPTZ column if every value in {@code sample} may be a time range.
+   */
+  private void refuseTimeRanges(Column column, ValueSample sample) {
+    if (!column.type().equals(SqlType.TIMESTAMPTZ) || options.findType(column.name()).isPresent()) {
+      return;
+    }
+    ValueSample.Example timeRange = null;
+    for (ValueSample.Example example : sample.listExamples()) {
+      Matcher match = CsvCellConverter.TIME_RANGE_PATTERN.matcher(example.getText());
+      if (!match.matches()) {
+        return;
+      }
+      if (timeRange == null && match.group("space").isEmpty()) {
+        timeRange = example;
+      }
+    }
+    if (timeRange != null) {
+      throw file.createFailure(
+          timeRange.getRowOffset(),
+          "column '%s' is ambiguous: '%s' may be a time range or a time with a UTC offset. Pass %s (or VARCHAR)"
+              .formatted(
+                  column.name(),
+                  timeRange.getText(),
+                  options.formatTypeArgument(column.name(), "TIMESTAMPTZ")));
+    }
   }
 
   @Override
