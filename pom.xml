@@ -16,6 +16,14 @@
 
   <modules>
     <module>core</module>
+    <module>engine</module>
+    <module>sql</module>
+    <module>parquet</module>
+    <module>input</module>
+    <module>plan</module>
+    <module>exchange</module>
+    <module>planner</module>
+    <module>executor</module>
     <module>query</module>
     <module>cluster</module>
     <module>store</module>

@@ -7,38 +7,18 @@
     <version>${revision}</version>
   </parent>
   <artifactId>stagewrite-query</artifactId>
-  <description>Pins inputs, splits a SQL query into batches and executes them.</description>
+  <description>Checks, local queries and verification, and the tests that run whole jobs.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.stagewrite</groupId>
-      <artifactId>stagewrite-core</artifactId>
+      <artifactId>stagewrite-planner</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
-      <version>2.0.1.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-      <version>2.20.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>arrow-format</artifactId>
-      <version>18.3.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-format-structures</artifactId>
-      <version>${parquet.version}</version>
+      <groupId>dev.stagewrite</groupId>
+      <artifactId>stagewrite-executor</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.stagewrite</groupId>
@@ -46,16 +26,6 @@
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-9</version>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial.snappy</groupId>
-      <artifactId>snappy-java</artifactId>
-      <version>1.1.10.12</version>
     </dependency>
     <dependency>
       <groupId>io.trino.tpch</groupId>

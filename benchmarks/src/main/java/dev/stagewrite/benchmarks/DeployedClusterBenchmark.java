@@ -17,7 +17,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.TableVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;

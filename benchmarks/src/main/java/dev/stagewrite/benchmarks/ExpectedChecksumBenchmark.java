@@ -1,8 +1,8 @@
 package dev.stagewrite.benchmarks;
 
 import dev.stagewrite.cli.demo.Workload;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.query.inspect.RowChecksum;
 import java.util.stream.IntStream;
 import picocli.CommandLine;

@@ -8,7 +8,7 @@ import dev.stagewrite.cli.local.Node;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.core.Sleeper;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;

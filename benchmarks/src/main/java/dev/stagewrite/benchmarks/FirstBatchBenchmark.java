@@ -12,7 +12,7 @@ import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.store.s3.FaultSettings;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -4,7 +4,7 @@ import dev.stagewrite.benchmarks.cluster.SyntheticCluster;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.http.CoordinatorClient;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;

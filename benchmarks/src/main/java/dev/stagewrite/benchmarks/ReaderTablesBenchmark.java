@@ -8,7 +8,7 @@ import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

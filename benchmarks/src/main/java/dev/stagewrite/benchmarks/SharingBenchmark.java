@@ -5,7 +5,7 @@ import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.http.CoordinatorClient;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.stagewrite.benchmarks;
 import dev.stagewrite.benchmarks.reference.SparkPeer;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-/** The request that describes a query job. */
+/** The import of Parquet files into a job. */
 @NullMarked
 package dev.stagewrite.query;
 

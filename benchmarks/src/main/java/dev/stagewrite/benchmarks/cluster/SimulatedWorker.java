@@ -10,7 +10,7 @@ import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.query.engine.EngineVersion;
+import dev.stagewrite.engine.EngineVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -5,7 +5,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

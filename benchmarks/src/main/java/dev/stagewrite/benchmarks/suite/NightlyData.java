@@ -2,7 +2,7 @@ package dev.stagewrite.benchmarks.suite;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

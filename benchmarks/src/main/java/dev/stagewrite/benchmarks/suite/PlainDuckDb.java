@@ -1,7 +1,7 @@
 package dev.stagewrite.benchmarks.suite;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.ScratchDirectory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

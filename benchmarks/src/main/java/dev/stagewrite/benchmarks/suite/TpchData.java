@@ -1,6 +1,6 @@
 package dev.stagewrite.benchmarks.suite;
 
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Sql;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;

@@ -4,7 +4,7 @@ import dev.stagewrite.benchmarks.reference.PeerProcesses;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

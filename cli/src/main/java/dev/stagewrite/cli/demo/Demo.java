@@ -17,7 +17,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RetryPolicy;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.query.inspect.VerificationReport;
 import dev.stagewrite.store.s3.FaultSettings;

@@ -3,7 +3,7 @@ package dev.stagewrite.cli.inspect;
 import dev.stagewrite.cli.common.LocalOption;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
-import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.engine.NativeLibraries;
 import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.query.inspect.VerificationReport;
 import picocli.CommandLine.Command;

@@ -5,7 +5,7 @@ import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.WriteMode;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

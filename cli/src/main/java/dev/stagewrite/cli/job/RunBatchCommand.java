@@ -2,8 +2,8 @@ package dev.stagewrite.cli.job;
 
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.execution.BatchRunner;
+import dev.stagewrite.engine.ScratchDirectory;
+import dev.stagewrite.executor.BatchRunner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;

@@ -7,7 +7,7 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.adaptive.StageProgress;
+import dev.stagewrite.planner.adaptive.StageProgress;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

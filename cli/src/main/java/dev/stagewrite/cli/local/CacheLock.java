@@ -1,6 +1,6 @@
 package dev.stagewrite.cli.local;
 
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;

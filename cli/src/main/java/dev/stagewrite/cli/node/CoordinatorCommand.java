@@ -13,7 +13,7 @@ import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.engine.NativeLibraries;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;

@@ -12,7 +12,7 @@ import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.ScratchDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;

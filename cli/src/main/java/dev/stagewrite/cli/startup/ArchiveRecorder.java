@@ -4,7 +4,7 @@ import dev.stagewrite.cli.local.ClusterDescription;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.JavaProcesses;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.exchange.ExchangeLostException;
+import dev.stagewrite.exchange.ExchangeLostException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;

@@ -1,6 +1,6 @@
 package dev.stagewrite.cluster.api;
 
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import java.util.function.Consumer;
 import org.slf4j.Logger;

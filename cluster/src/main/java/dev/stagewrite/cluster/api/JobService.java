@@ -2,8 +2,8 @@ package dev.stagewrite.cluster.api;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.planner.QueryExplanation;
+import dev.stagewrite.planner.QueryExplanation;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 

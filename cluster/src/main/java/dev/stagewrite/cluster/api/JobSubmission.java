@@ -3,7 +3,7 @@ package dev.stagewrite.cluster.api;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 

@@ -4,7 +4,7 @@ import dev.stagewrite.cluster.api.InspectionJobs;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import java.util.function.BooleanSupplier;
 

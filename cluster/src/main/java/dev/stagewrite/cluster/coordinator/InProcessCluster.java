@@ -11,8 +11,8 @@ import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.planner.QueryExplanation;
+import dev.stagewrite.planner.QueryExplanation;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.time.Duration;
 
 /**

@@ -8,8 +8,8 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.source.InputChanges;
+import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.planner.source.InputChanges;
 
 /** Lets a scheduler tell a repetition of a job from a new write. It writes nothing. */
 final class JobComparator {

@@ -13,7 +13,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.planner.QueryJobOpener;
+import dev.stagewrite.planner.QueryJobOpener;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

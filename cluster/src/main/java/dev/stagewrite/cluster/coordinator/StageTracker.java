@@ -25,7 +25,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.maintenance.ExchangeReleaser;
-import dev.stagewrite.query.exchange.StageCopies;
+import dev.stagewrite.exchange.StageCopies;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

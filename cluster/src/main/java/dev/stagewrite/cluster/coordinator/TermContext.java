@@ -12,7 +12,7 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.planner.QueryJobOpener;
+import dev.stagewrite.planner.QueryJobOpener;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;

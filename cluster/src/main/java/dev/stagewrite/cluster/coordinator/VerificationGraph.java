@@ -1,7 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.core.job.Fragment;
-import dev.stagewrite.query.engine.EngineVersion;
+import dev.stagewrite.engine.EngineVersion;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 

@@ -10,7 +10,7 @@ import dev.stagewrite.core.exchange.ExchangeSignature;
 import dev.stagewrite.core.exchange.FileRange;
 import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.ScratchDirectory;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;

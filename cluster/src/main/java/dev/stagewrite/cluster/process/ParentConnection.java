@@ -3,7 +3,7 @@ package dev.stagewrite.cluster.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.Json;
-import dev.stagewrite.query.engine.ScratchSpace;
+import dev.stagewrite.engine.ScratchSpace;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.FileDescriptor;

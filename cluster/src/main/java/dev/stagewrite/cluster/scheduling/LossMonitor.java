@@ -3,7 +3,7 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
-import dev.stagewrite.query.exchange.StageCopies;
+import dev.stagewrite.exchange.StageCopies;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

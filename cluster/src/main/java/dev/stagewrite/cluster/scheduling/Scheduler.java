@@ -11,7 +11,7 @@ import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
-import dev.stagewrite.query.exchange.StageCopies;
+import dev.stagewrite.exchange.StageCopies;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.core.job.Fragment;
-import dev.stagewrite.query.exchange.ExchangeOutput;
+import dev.stagewrite.exchange.ExchangeOutput;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

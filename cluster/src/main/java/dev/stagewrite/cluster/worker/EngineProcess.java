@@ -9,7 +9,7 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.NativeLibraries;
+import dev.stagewrite.engine.NativeLibraries;
 import dev.stagewrite.query.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.stagewrite.cluster.worker;
 
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.MemoryBudget;
+import dev.stagewrite.engine.MemoryBudget;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;

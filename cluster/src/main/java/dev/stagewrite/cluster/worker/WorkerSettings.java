@@ -1,7 +1,7 @@
 package dev.stagewrite.cluster.worker;
 
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.query.engine.MemoryBudget;
+import dev.stagewrite.engine.MemoryBudget;
 import java.nio.file.Path;
 
 /**

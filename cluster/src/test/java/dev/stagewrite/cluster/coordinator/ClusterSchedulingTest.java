@@ -15,7 +15,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -14,7 +14,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestTable;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -18,7 +18,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

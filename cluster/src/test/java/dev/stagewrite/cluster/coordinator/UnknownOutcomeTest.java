@@ -11,7 +11,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -23,7 +23,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.ScratchDirectory;
+import dev.stagewrite.engine.ScratchDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -19,7 +19,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.testing.TestCertificate;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -12,7 +12,7 @@ import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.VersionManager;
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -11,7 +11,7 @@ import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.query.exchange.StageCopies;
+import dev.stagewrite.exchange.StageCopies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ import dev.stagewrite.core.commit.VersionChecker;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.query.Inspection;
+import dev.stagewrite.planner.request.Inspection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

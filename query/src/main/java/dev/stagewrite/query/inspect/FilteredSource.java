@@ -2,10 +2,10 @@ package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.TableIdentity;
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.predicate.InputFilter;
-import dev.stagewrite.query.source.InputSource;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.planner.source.InputSource;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -8,7 +8,7 @@ import dev.stagewrite.core.table.DataFileChecksums;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.engine.Engine;
 import dev.stagewrite.query.inspect.FileVerifier.RecordedFile;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.table.PartitionTransform;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Sql;
 import java.nio.ByteBuffer;
 import java.sql.Blob;
 import java.sql.ResultSet;

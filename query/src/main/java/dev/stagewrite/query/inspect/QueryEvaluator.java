@@ -1,6 +1,6 @@
 package dev.stagewrite.query.inspect;
 
-import dev.stagewrite.query.QueryRequest;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package dev.stagewrite.query.inspect;
 
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Optimizers;
-import dev.stagewrite.query.engine.PhysicalSettings;
-import dev.stagewrite.query.engine.Sql;
-import dev.stagewrite.query.guard.RangeJoinGuard;
-import dev.stagewrite.query.order.AggregateOrderGuard;
-import dev.stagewrite.query.type.SqlType;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Optimizers;
+import dev.stagewrite.engine.PhysicalSettings;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.sql.guard.RangeJoinGuard;
+import dev.stagewrite.sql.order.AggregateOrderGuard;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,8 +4,8 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.TableLayout;
-import dev.stagewrite.query.correction.CorrectionPlanner;
-import dev.stagewrite.query.plan.QueryPlan;
+import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.planner.correction.CorrectionPlanner;
 import java.util.function.Predicate;
 
 /** Tells the files of a job's result from those of other jobs, and from the rows that it kept. */

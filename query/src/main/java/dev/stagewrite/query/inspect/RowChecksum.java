@@ -1,8 +1,8 @@
 package dev.stagewrite.query.inspect;
 
-import dev.stagewrite.query.engine.Column;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Sql;
 import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;

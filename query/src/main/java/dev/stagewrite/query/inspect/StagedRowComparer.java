@@ -1,13 +1,13 @@
 package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.ScratchDirectory;
-import dev.stagewrite.query.fetch.FetchedInput;
-import dev.stagewrite.query.fetch.InputFetcher;
-import dev.stagewrite.query.input.InputFile;
-import dev.stagewrite.query.input.PinnedInput;
-import dev.stagewrite.query.sink.ParquetImporter;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.ScratchDirectory;
+import dev.stagewrite.input.InputFile;
+import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.input.fetch.FetchedInput;
+import dev.stagewrite.input.fetch.InputFetcher;
+import dev.stagewrite.query.ParquetImporter;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.iceberg.Schema;

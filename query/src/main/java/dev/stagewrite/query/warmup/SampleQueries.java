@@ -1,9 +1,9 @@
 package dev.stagewrite.query.warmup;
 
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.query.QueryRequest;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

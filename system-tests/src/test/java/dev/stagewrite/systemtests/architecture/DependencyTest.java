@@ -1,7 +1,6 @@
 package dev.stagewrite.systemtests.architecture;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -14,69 +13,43 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Enforces the dependency rules of docs/architecture.md on the compiled classes. */
 class DependencyTest {
-  private static final String SQL_PACKAGES =
-      "syntax|analysis|rewrite|guard|arithmetic|order|relation|pipeline";
+
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("dev.stagewrite");
 
-  @Test
-  void modulesDependTowardCore() {
-    layeredArchitecture()
-        .consideringOnlyDependenciesInLayers()
-        .layer("core")
-        .definedBy("dev.stagewrite.core..")
-        .layer("query")
-        .definedBy("dev.stagewrite.query..")
-        .layer("cluster")
-        .definedBy("dev.stagewrite.cluster..")
-        .layer("store")
-        .definedBy("dev.stagewrite.store..")
-        .layer("cli")
-        .definedBy("dev.stagewrite.cli..")
-        .whereLayer("core")
-        .mayNotAccessAnyLayer()
-        .whereLayer("store")
-        .mayNotAccessAnyLayer()
-        .whereLayer("query")
-        .mayOnlyAccessLayers("core")
-        .whereLayer("cluster")
-        .mayOnlyAccessLayers("core", "query")
-        .check(CLASSES);
-  }
-
-  private static String formatQueryPackages(String... names) {
-    return "dev.stagewrite.query.[" + String.join("|", names) + "]..";
-  }
-
-  @Test
-  void sqlPipelineDependsOnlyOnTheEngine() {
+  @ParameterizedTest
+  @CsvSource({
+    "core, core",
+    "store, store",
+    "engine, core",
+    "sql, core|engine",
+    "parquet, core|engine",
+    "input, core|engine|parquet",
+    "plan, core|engine|parquet|input",
+    "exchange, core|engine|plan",
+    "planner, core|engine|parquet|input|plan|exchange|sql",
+    "executor, core|engine|parquet|input|plan|exchange",
+    "query, core|engine|parquet|input|plan|exchange|sql|planner|executor",
+    "cluster, core|engine|parquet|input|plan|exchange|sql|planner|executor|query"
+  })
+  void moduleDependsOnlyOnAllowedModules(String module, String allowedModules) {
     noClasses()
         .that()
-        .resideInAPackage(formatQueryPackages(SQL_PACKAGES))
+        .resideInAPackage("dev.stagewrite." + module + "..")
         .should()
         .dependOnClassesThat(
-            JavaClass.Predicates.resideInAPackage("dev.stagewrite.query..")
+            JavaClass.Predicates.resideInAPackage("dev.stagewrite..")
                 .and(
                     JavaClass.Predicates.resideOutsideOfPackage(
-                        formatQueryPackages(SQL_PACKAGES, "engine|fraction|type"))))
-        .check(CLASSES);
-  }
-
-  @Test
-  void batchesRunTheStoredPlanWithoutRewriting() {
-    noClasses()
-        .that()
-        .resideInAPackage(
-            formatQueryPackages("execution|exchange|fetch|scan|sink|encoder|plan|engine"))
-        .should()
-        .dependOnClassesThat()
-        .resideInAPackage(formatQueryPackages(SQL_PACKAGES, "planner"))
+                        "dev.stagewrite.[" + module + "|" + allowedModules + "]..")))
         .check(CLASSES);
   }
 
@@ -86,10 +59,13 @@ class DependencyTest {
   }
 
   @Test
-  void onlyQueryModuleUsesDuckDb() {
+  void onlyEngineAndTableFunctionsUseDuckDb() {
     noClasses()
         .that()
-        .resideOutsideOfPackage("dev.stagewrite.query..")
+        .resideOutsideOfPackages(
+            "dev.stagewrite.engine..",
+            "dev.stagewrite.parquet.scan",
+            "dev.stagewrite.exchange.block")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.duckdb..")

@@ -3,7 +3,7 @@ package dev.stagewrite.systemtests.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cli.local.LocalCluster;
-import dev.stagewrite.query.engine.Sql;
+import dev.stagewrite.engine.Sql;
 import dev.stagewrite.systemtests.commands.Installation.Outcome;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
-import dev.stagewrite.query.sink.OutputTypes;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.parquet.encoder.OutputTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.query.engine.Engine;
+import dev.stagewrite.engine.Engine;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;

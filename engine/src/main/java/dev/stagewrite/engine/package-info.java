@@ -1,0 +1,5 @@
+/** The embedded DuckDB instance and SQL text helpers. */
+@NullMarked
+package dev.stagewrite.engine;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,146 @@
+package dev.stagewrite.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.StagedFile;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.engine.ResultStream;
+import dev.stagewrite.exchange.ExchangeFile;
+import dev.stagewrite.exchange.ExchangeOutput;
+import dev.stagewrite.exchange.ExchangeWriter;
+import dev.stagewrite.exchange.LocationHint;
+import dev.stagewrite.exchange.block.KeyFilter;
+import dev.stagewrite.exchange.block.RowType;
+import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.Reproducibility;
+import dev.stagewrite.plan.StagePlan;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Writes an attempt's rows as one exchange object. */
+final class ExchangeUpload implements BatchSink {
+  /** Rows of this size go into the record, which saves a write and a read. */
+  private static final long MAXIMUM_INLINE_BYTES = 8 << 10;
+
+  /** Every consumer reads all rows that the records of a stage hold. */
+  private static final long MAXIMUM_STAGE_INLINE_BYTES = 2 << 20;
+
+  private final Job job;
+  private final BatchTask task;
+  private final Attempt attempt;
+  private final ExchangeSink sink;
+  private final ExchangeWriter writer;
+  private final ReductionTracker reductions;
+  private final boolean isUnreduced;
+  private @Nullable ExchangeFile file;
+  private @Nullable Location location;
+
+  ExchangeUpload(Job job, BatchTask task, ExchangeWriter writer, ReductionTracker reductions) {
+    this.job = job;
+    this.task = task;
+    this.attempt = job.startAttempt(task.batchIndex());
+    this.sink = (ExchangeSink) task.getStage().sink();
+    this.writer = writer;
+    this.reductions = reductions;
+    Fragment lostRecord = task.lostRecord();
+    this.isUnreduced =
+        lostRecord != null
+            ? ExchangeOutput.of(lostRecord).isUnreduced()
+            : reductions.shouldSkipReduction(task.stageIndex());
+  }
+
+  @Override
+  public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
+    StagePlan stage = task.getStage();
+    String sql = isUnreduced ? requireNonNull(stage.hints().unreducedSql()) : stage.sql();
+    RowType rowType = query.getEngine().getRowType(sink);
+    ResultStream rows =
+        query.prepareQuery(ExchangeWriter.formatQuery(sink, sql, query.findEnumColumns(sql)));
+    writer.loadRanges(query.getEngine().getEngine());
+    writer.writeRows(rows, rowType, keyFilter);
+  }
+
+  @Override
+  public void finishOutput(long inputRowCount) {
+    file = writer.finishFile(isUnreduced);
+    if (task.getStage().hints().unreducedSql() != null && !isUnreduced) {
+      reductions.addMeasurement(task.stageIndex(), inputRowCount, file.rowCount());
+    } else if (isUnreduced) {
+      reductions.addUnreducedOutput(task.stageIndex(), file.description());
+    }
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return writer.getSizeBytes();
+  }
+
+  @Override
+  public void uploadFiles() {
+    ExchangeFile current = requireNonNull(file);
+    long inlineLimitBytes =
+        Math.min(
+            MAXIMUM_INLINE_BYTES,
+            MAXIMUM_STAGE_INLINE_BYTES / job.getKnownBatchCount(task.stageIndex()).orElseThrow());
+    if (current.payload().getSizeBytes() <= inlineLimitBytes && task.lostRecord() == null) {
+      file =
+          new ExchangeFile(
+              current.payload(),
+              current.rowCount(),
+              current.description().withContent(current.payload()));
+    } else if (current.rowCount() > 0) {
+      FileMetrics metrics = FileMetrics.ofRowCount(current.rowCount());
+
+      location =
+          (allowsSingleCopy()
+                  ? attempt.writeReproducibleFile(current.payload(), metrics)
+                  : attempt.writeFile(current.payload(), metrics))
+              .location();
+    }
+  }
+
+  /**
+   * Only the first replacement of a lost worker's object has a single copy. Others are replicated,
+   * which ends the recomputation under heavy preemption, and on workers that cannot reach each
+   * other.
+   */
+  private boolean allowsSingleCopy() {
+    Fragment lostRecord = task.lostRecord();
+    return task.getStage().reproducibility() != Reproducibility.NONE
+        && (lostRecord == null
+            || (lostRecord.files().stream()
+                    .map(StagedFile::location)
+                    .anyMatch(job.getTable().getEnvironment().exchange()::isDeclaredLost)
+                && !LocationHint.hasHint(job, task.batchIndex())));
+  }
+
+  @Override
+  public Optional<Replacement> findReplacement() {
+    Fragment lostRecord = task.lostRecord();
+    return lostRecord == null || location == null
+        ? Optional.empty()
+        : new LocationHint(location, requireNonNull(file).description()).toReplacement(lostRecord);
+  }
+
+  @Override
+  public Optional<Fragment> stageFragment() {
+    ExchangeOutput description = requireNonNull(file).description();
+    Fragment lostRecord = task.lostRecord();
+    if (lostRecord == null) {
+      return attempt.stageFragment(Json.MAPPER.valueToTree(description));
+    }
+    LocationHint.writeHint(job, lostRecord, location, description);
+    return Optional.of(lostRecord);
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+}

@@ -1,0 +1,11 @@
+package dev.stagewrite.executor;
+
+/** What reads the files of a SPLIT scan. */
+public enum ScanReader {
+  /** DuckDB's Parquet reader. */
+  DUCKDB,
+  /** The scan function. */
+  FUNCTION,
+  /** The scan function, which returns some text columns as an ENUM. */
+  FUNCTION_WITH_ENUMS
+}

@@ -1,0 +1,175 @@
+package dev.stagewrite.executor;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.input.fetch.FetchedInput;
+import dev.stagewrite.input.fetch.InputFetcher;
+import dev.stagewrite.parquet.encoder.FileOptions;
+import dev.stagewrite.parquet.encoder.PageCopier;
+import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.parquet.scan.EnumColumns;
+import dev.stagewrite.parquet.scan.ReaderSelector;
+import dev.stagewrite.parquet.scan.ScanRequest;
+import dev.stagewrite.plan.BatchInput;
+import dev.stagewrite.plan.KeyRange;
+import dev.stagewrite.plan.ScanSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One batch's files of a SPLIT scan. Their reader follows from the plan and the files alone. */
+final class SplitScan implements BatchSource {
+  /** Below this size, planning the query costs about as much as running it. */
+  private static final long SMALL_INPUT_BYTES = 1_000_000;
+
+  private final ScanSource source;
+  private final PinnedInput input;
+  private final BatchInput split;
+  private final FetchedInput files;
+  private @Nullable ScanRequest scanRequest;
+  private Set<String> skippedColumns = Set.of();
+
+  SplitScan(InputFetcher fetcher, PinnedInput input, ScanSource source, BatchInput split) {
+    this.source = source;
+    this.input = input;
+    this.split = split;
+    this.files = InputViews.fetchColumns(fetcher, input, source, split.files());
+  }
+
+  long getSizeBytes() {
+    return split.sumSizeBytes();
+  }
+
+  /**
+   * Returns a copier of the columns whose pages need no decoding, and makes them NULL in the view.
+   */
+  Optional<PageCopier> skipCopyableColumns(FileOptions options) {
+    if (split.files().stream().anyMatch(file -> file.deletes() != null)) {
+      return Optional.empty();
+    }
+    Set<String> names =
+        input.columns().stream()
+            .filter(column -> files.isUnconverted(column.name(), column.type()))
+            .map(Column::name)
+            .collect(Collectors.toSet());
+    Optional<PageCopier> copier =
+        files
+            .findOnlyFile()
+            .flatMap(
+                file ->
+                    PageCopier.findCopier(
+                        options, file.path(), file.schema(), file.rowGroups(), names));
+    skippedColumns = copier.map(PageCopier::getColumnNames).orElse(Set.of());
+    return copier;
+  }
+
+  /**
+   * Lets the scan function read the files where it is faster than DuckDB's reader: if it filters
+   * rows or returns ENUMs, or if the batch is so small that sharing a prepared query matters. An
+   * engine has one such function, so this may be called for only one scan of a batch.
+   *
+   * @param otherLabels returns the values of the ENUM candidates of the stage's WHOLE scans
+   */
+  ScanReader chooseReader(Supplier<Set<String>> otherLabels) {
+    ScanRequest scan = ScanRequest.findScan(files, listKeyFilters()).orElse(null);
+    if (scan == null || files.defersTextValidation()) {
+      return ScanReader.DUCKDB;
+    }
+    scan.file().skipColumns(skippedColumns);
+    if (!source.enumCandidates().isEmpty() && EnumColumns.hasEnoughRows(scan.file())) {
+      scan.selectEnumColumns(source.enumCandidates(), otherLabels.get());
+    }
+    if (getSizeBytes() > SMALL_INPUT_BYTES && !ReaderSelector.isFunctionFaster(scan)) {
+      return ScanReader.DUCKDB;
+    }
+    scanRequest = scan;
+    return scan.file().getEnumColumns().labels().isEmpty()
+        ? ScanReader.FUNCTION
+        : ScanReader.FUNCTION_WITH_ENUMS;
+  }
+
+  @Override
+  public void runWithView(BatchQuery query, Runnable statements) {
+    Integer splitId = split.splitId();
+    if (splitId != null) {
+      query
+          .getEngine()
+          .getEngine()
+          .execute("SET VARIABLE " + BatchInput.SPLIT_ID_VARIABLE + " = " + splitId);
+      query.addSignature(splitId);
+    }
+    ScanRequest scan = scanRequest;
+    if (scan == null) {
+      addView(query, files.getSelectSql());
+      statements.run();
+      return;
+    }
+    addView(query, scan.formatSelect());
+    query.addSignature(scan.file().getSignature());
+    List<String> labels = scan.file().getEnumColumns().labels();
+    if (!labels.isEmpty()) {
+      query.setEnumType(Sql.formatEnumType(labels));
+    }
+    query.getEngine().getScanFunction().runWithFile(scan.file(), scan.filters(), statements);
+  }
+
+  private void addView(BatchQuery query, String rowsSql) {
+    KeyRange keyRange = split.keyRange();
+    query.addView(
+        source.viewName(),
+        InputViews.formatSelect(
+            query.selectViewColumns(input, source),
+            source.columns(),
+            skippedColumns,
+            keyRange == null
+                ? rowsSql
+                : "FROM (" + rowsSql + ") WHERE " + keyRange.formatCondition()));
+  }
+
+  /** Returns the bounds of the key range. NULL is left to the view. */
+  private List<InputFilter> listKeyFilters() {
+    KeyRange range = split.keyRange();
+    return range == null
+        ? List.of()
+        : List.of(
+            createKeyFilter(range.column(), InputFilter.Operator.GE, range.lowerBound()),
+            createKeyFilter(range.column(), InputFilter.Operator.LT, range.upperBound()));
+  }
+
+  private static InputFilter createKeyFilter(
+      String column, InputFilter.Operator operator, @Nullable Long bound) {
+    return InputFilter.combineFilters(
+        InputFilter.Operator.OR,
+        List.of(
+            new InputFilter(column, InputFilter.Operator.IS_NULL, List.of()),
+            bound == null
+                ? new InputFilter(column, InputFilter.Operator.IS_NOT_NULL, List.of())
+                : new InputFilter(column, operator, List.of(bound.toString()))));
+  }
+
+  @Override
+  public StagewriteException explainFailure(StagewriteException failure) {
+    return files.explainFailure(failure);
+  }
+
+  @Override
+  public void deferTextValidation() {
+    files.deferTextValidation();
+    scanRequest = null;
+  }
+
+  @Override
+  public long countRows() {
+    return InputViews.countRows(files);
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+}

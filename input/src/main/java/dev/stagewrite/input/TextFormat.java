@@ -1,0 +1,51 @@
+package dev.stagewrite.input;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.engine.Column;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * How the files of a text input become rows. It holds no value of those files.
+ *
+ * @param options the user's {@code KEY=VALUE} options
+ * @param columns the columns that the files store, with the type that every value must fit
+ * @param timeZone that of {@code TIMESTAMPTZ} values without an offset
+ * @param dialects by URI, what the planner found beyond the head of a file. Any other file has the
+ *     dialect that its head shows
+ */
+public record TextFormat(
+    Kind kind,
+    List<String> options,
+    List<Column> columns,
+    String timeZone,
+    Map<String, Dialect> dialects) {
+  /** A file format, which follows from a file's name. */
+  public enum Kind {
+    CSV("csv|tsv"),
+    JSON("jsonl|ndjson");
+
+    private final Pattern namePattern;
+
+    Kind(String extensions) {
+      namePattern = Pattern.compile("(?is).*\\.(" + extensions + ")(\\.gz|\\.zst)?");
+    }
+
+    /** Returns empty unless {@code file} has the name of a text file. */
+    public static Optional<Kind> findKind(Location file) {
+      return Stream.of(values())
+          .filter(kind -> kind.namePattern.matcher(file.uri()).matches())
+          .findFirst();
+    }
+  }
+
+  /**
+   * The conventions of one CSV file.
+   *
+   * @param valueFormats by column, the names of the number or date formats that its values allow
+   */
+  public record Dialect(boolean hasBackslashEscapes, Map<String, List<String>> valueFormats) {}
+}

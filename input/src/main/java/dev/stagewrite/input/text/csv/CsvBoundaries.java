@@ -1,0 +1,90 @@
+package dev.stagewrite.input.text.csv;
+
+import dev.stagewrite.input.text.RecordBuffer;
+import dev.stagewrite.input.text.TextFile;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds a record boundary after any offset, without reading what precedes it. It runs the automaton
+ * from every state, until all runs but one have become malformed or have joined another. In a
+ * well-formed file that one is right. The reader of the previous range verifies it in any file.
+ */
+final class CsvBoundaries {
+  private static final long NONE = Long.MAX_VALUE;
+
+  private CsvBoundaries() {}
+
+  /** One assumption about the state at the starting offset. */
+  private static final class Run {
+    int state;
+    long cellOffset;
+
+    /** The first boundary since another run joined this one. */
+    long boundary = NONE;
+
+    Run(int state, long cellOffset) {
+      this.state = state;
+      this.cellOffset = cellOffset;
+    }
+
+    void consumeByte(CsvSyntax syntax, byte character, long offset) {
+      state = syntax.getTransition(state, character);
+      if (state == CsvSyntax.RECORD_END) {
+        boundary = Math.min(boundary, offset + 1);
+      }
+      if (state == CsvSyntax.RECORD_END || state == CsvSyntax.CELL_END) {
+        state = CsvSyntax.CELL_START;
+        cellOffset = offset + 1;
+      } else if (offset - cellOffset > CsvSyntax.MAXIMUM_CELL_BYTES) {
+        state = CsvSyntax.MALFORMED;
+      }
+    }
+  }
+
+  /** Returns the start of a record after {@code offset}, or {@link Long#MAX_VALUE} for none. */
+  static long findBoundary(TextFile file, CsvSyntax syntax, long offset) {
+    List<Run> runs = new ArrayList<>();
+    try (RecordBuffer buffer = new RecordBuffer(file, offset)) {
+      while (true) {
+        for (int index = 0; index < buffer.getLimit(); index++) {
+          advanceRuns(runs, syntax, buffer.getBytes()[index], buffer.getOffset(index));
+          if (runs.size() == 1 && runs.get(0).boundary != NONE) {
+            return runs.get(0).boundary;
+          }
+        }
+        if (buffer.isAtEnd()) {
+          runs.removeIf(
+              run -> run.state == CsvSyntax.QUOTED || run.state == CsvSyntax.AFTER_BACKSLASH);
+          return runs.size() == 1 ? runs.get(0).boundary : NONE;
+        }
+        buffer.advanceTo(buffer.getLimit());
+      }
+    }
+  }
+
+  private static void advanceRuns(List<Run> runs, CsvSyntax syntax, byte character, long offset) {
+    if (runs.isEmpty()) {
+      for (int state = 0; state < CsvSyntax.STATE_COUNT; state++) {
+        runs.add(new Run(state, offset));
+      }
+    }
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      Run run = runs.get(index);
+      run.consumeByte(syntax, character, offset);
+      boolean isFinished = run.state == CsvSyntax.MALFORMED;
+      for (int otherIndex = index + 1; otherIndex < runs.size(); otherIndex++) {
+        Run other = runs.get(otherIndex);
+        if (other.state == run.state) {
+          // Keeping a common boundary could give a later offset an earlier result.
+          other.boundary = NONE;
+          other.cellOffset = Math.max(other.cellOffset, run.cellOffset);
+          isFinished = true;
+        }
+      }
+      if (isFinished) {
+        runs.remove(index);
+      }
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package dev.stagewrite.input.text.csv;
+
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.input.text.PlainValues;
+import dev.stagewrite.input.text.RecordBuffer;
+import dev.stagewrite.input.text.RowBuffer;
+import dev.stagewrite.input.text.TextOptions;
+import dev.stagewrite.input.text.ValueConversions;
+import dev.stagewrite.input.text.ValueFormat;
+import dev.stagewrite.input.text.ValueSample;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the cells of one column of one file to its type, exactly or not at all. */
+public final class CsvCellConverter {
+  private static final Pattern DECIMAL_POINT_PATTERN =
+      Pattern.compile("[-+−]?\\d+\\.\\d+([eE].*)?");
+
+  /** A date with a range such as 08:00-10:00, whose end also parses as a UTC offset. */
+  public static final Pattern TIME_RANGE_PATTERN =
+      Pattern.compile("(?i)[^:]{6,20}\\h\\d\\d?:\\d\\d(\\h?[AP]M)?(?<space>\\h?)-\\d\\d(:\\d\\d)?");
+
+  /** Holds the dates of a few years, which take far longer to parse than to look up. */
+  private static final int MAXIMUM_CACHE_SIZE = 1024;
+
+  /** Equals no byte. */
+  private static final int NO_SEPARATOR = Integer.MAX_VALUE;
+
+  private final TextOptions options;
+  private final Column column;
+  private final char delimiter;
+  private final List<ValueFormat> formats;
+  private final String timeZone;
+  private final boolean isDeclared;
+  private final boolean isInferredNumber;
+  private final int decimalSeparator;
+  private final Map<String, String> spellingsByText = new HashMap<>();
+
+  /** Takes the {@code formats} that {@link #narrowFormats} leaves. */
+  public CsvCellConverter(
+      TextOptions options,
+      Column column,
+      char delimiter,
+      List<ValueFormat> formats,
+      String timeZone) {
+    this.options = options;
+    this.column = column;
+    this.delimiter = delimiter;
+    this.formats = formats;
+    this.timeZone = timeZone;
+    isDeclared = options.findType(column.name()).isPresent();
+    isInferredNumber =
+        !isDeclared && (formats.contains(ValueFormat.POINT) || formats.contains(ValueFormat.COMMA));
+    if (formats.size() > 1) {
+      decimalSeparator = delimiter == ',' ? '.' : NO_SEPARATOR;
+    } else {
+      decimalSeparator = formats.contains(ValueFormat.COMMA) ? ',' : '.';
+    }
+  }
+
+  /** A program that writes decimal commas does not use the comma as its delimiter. */
+  public static boolean hasDecimalPoint(String text, char delimiter) {
+    return delimiter == ',' && DECIMAL_POINT_PATTERN.matcher(text).matches();
+  }
+
+  /** Returns the formats of the column's type in which a file with {@code sample} may be. */
+  public static List<ValueFormat> narrowFormats(
+      TextOptions options, Column column, char delimiter, ValueSample sample) {
+    List<ValueFormat> candidates =
+        switch (column.type().getKind()) {
+          case INTEGER, BIGINT, DECIMAL, DOUBLE -> List.of(ValueFormat.POINT, ValueFormat.COMMA);
+          case DATE, TIMESTAMP, TIMESTAMPTZ ->
+              List.of(ValueFormat.YMD, ValueFormat.DMY, ValueFormat.MDY);
+          case BOOLEAN -> List.of(ValueFormat.BOOLEAN);
+          case TIME -> List.of(ValueFormat.TIME);
+          default -> List.of();
+        };
+    List<ValueFormat> formats =
+        candidates.stream().filter(ValueFormat.listAllowedFormats(options)::contains).toList();
+    boolean isDeclared = options.findType(column.name()).isPresent();
+    // In a comma-separated file, 1.234.567 alone is no evidence of decimal commas.
+    boolean dotsGroupDigits =
+        isDeclared
+            || delimiter != ','
+            || sample.listExamples().stream().anyMatch(example -> example.getText().contains(","));
+    for (ValueSample.Example example : sample.listExamples()) {
+      String text = example.getText();
+      if (formats.size() > 1 && (dotsGroupDigits || !ValueFormat.isDottedCode(text))) {
+        List<ValueFormat> matching =
+            formats.stream().filter(format -> format.parseValue(text, isDeclared) != null).toList();
+        formats = matching.isEmpty() ? formats : matching;
+      }
+    }
+    return formats;
+  }
+
+  /** Appends a cell that is not NULL. Returns false if it does not fit. */
+  boolean appendCell(CsvRecord record, int cell, RowBuffer output) {
+    byte[] bytes = record.getBytes();
+    int start = record.getStart(cell);
+    int end = record.getEnd(cell);
+    if (column.type().getKind() == SqlType.Kind.VARCHAR) {
+      output.appendText(bytes, start, end);
+      return true;
+    }
+    boolean mayBeCode = isInferredNumber && record.isQuoted(cell);
+    if (PlainValues.isPlain(column.type(), bytes, start, end, decimalSeparator)
+        && (!mayBeCode || hasFullScale(bytes, start, end))) {
+      output.appendValue(bytes, start, end);
+      if (decimalSeparator == ',') {
+        output.replaceDecimalComma(end - start);
+      }
+    } else {
+      String text = record.getCell(cell);
+      String spelling = convertText(text);
+      if (spelling == null || (mayBeCode && altersQuotedNumber(text))) {
+        return false;
+      }
+      output.appendText(spelling);
+    }
+    return true;
+  }
+
+  /** Returns whether a plain number has exactly the decimal places of the column's type. */
+  private boolean hasFullScale(byte[] bytes, int start, int end) {
+    if (column.type().getKind() != SqlType.Kind.DECIMAL) {
+      return column.type().isInteger();
+    }
+    int separatorIndex = end - column.type().getScale() - 1;
+    return separatorIndex > start && bytes[separatorIndex] == decimalSeparator;
+  }
+
+  /** Returns whether inference would have kept this quoted number as text, had it been sampled. */
+  private boolean altersQuotedNumber(String text) {
+    if (text.indexOf(delimiter) >= 0) {
+      return false;
+    }
+    ValueFormat.Value value = listReadings(text).get(0);
+    return switch (column.type().getKind()) {
+      case DOUBLE -> true;
+      case DECIMAL -> new BigDecimal(value.text()).scale() != column.type().getScale();
+      default -> value.type().equals("DOUBLE") || value.text().contains(".");
+    };
+  }
+
+  /**
+   * Returns the spelling that DuckDB casts to the column's type, or null if there is no one such.
+   */
+  public @Nullable String convertText(String text) {
+    if (column.type().getKind() == SqlType.Kind.VARCHAR) {
+      return text;
+    }
+    String spelling = spellingsByText.get(text);
+    if (spelling == null && !hasUnexpectedDecimalComma(text)) {
+      List<ValueFormat.Value> readings = listReadings(text);
+      if (isDeclared
+          ? readings.size() <= 1
+          : readings.size() == 1 && !ValueConversions.lacksOffset(readings.get(0), column.type())) {
+        spelling =
+            ValueConversions.convertValue(
+                text, readings.isEmpty() ? null : readings.get(0), column.type(), timeZone);
+      }
+      if (spellingsByText.size() == MAXIMUM_CACHE_SIZE) {
+        spellingsByText.clear();
+      }
+      if (spelling != null) {
+        spellingsByText.put(text, spelling);
+      }
+    }
+    return spelling;
+  }
+
+  /**
+   * Returns whether {@code text} needs a decimal comma, although this converter reads 1.000 as 1.
+   */
+  private boolean hasUnexpectedDecimalComma(String text) {
+    return decimalSeparator == '.'
+        && formats.contains(ValueFormat.COMMA)
+        && ValueFormat.COMMA.parseValue(text, isDeclared) != null
+        && ValueFormat.POINT.parseValue(text, isDeclared) == null
+        && !listReadings(text).isEmpty();
+  }
+
+  private List<ValueFormat.Value> listReadings(String text) {
+    if (formats.size() > 1 && !isDeclared && ValueFormat.isDottedCode(text)) {
+      return List.of();
+    }
+    List<ValueFormat.Value> readings = new ArrayList<>(1);
+    for (ValueFormat format : formats) {
+      ValueFormat.Value value = format.parseValue(text, isDeclared);
+      if (value != null
+          && (readings.isEmpty()
+              || !(readings.contains(value) || hasDecimalPoint(text, delimiter)))) {
+        readings.add(value);
+      }
+    }
+    return readings;
+  }
+
+  /**
+   * Returns why the rejected {@code text} makes the format of its file ambiguous, or null. Other
+   * rows may then be misread, so its row must not become an error row.
+   */
+  @Nullable String findAmbiguity(String text) {
+    List<ValueFormat.Value> readings = listReadings(text);
+    if (!readings.isEmpty()) {
+      return readings.size() > 1 || hasUnexpectedDecimalComma(text) ? describeProblem(text) : null;
+    }
+    for (ValueFormat format : narrowFormats(options, column, delimiter, new ValueSample())) {
+      ValueFormat.Value value =
+          formats.contains(format) ? null : format.parseValue(text, isDeclared);
+      if (value != null
+          && options.findValue(value.isNumber() ? "decimal" : "date-order").isEmpty()) {
+        return "column '%s' is ambiguous: '%s' differs in format from other values in its file. Pass %s (or %s)"
+            .formatted(
+                column.name(),
+                text,
+                options.formatArgument(value.isNumber() ? "decimal=point" : "date-order=dmy"),
+                value.isNumber() ? "comma" : "mdy, ymd");
+      }
+    }
+    return null;
+  }
+
+  /** Describes why {@code text} was rejected, with the option that accepts it. */
+  public String describeProblem(String text) {
+    if (hasUnexpectedDecimalComma(text)) {
+      return "column '%s' is ambiguous: '%s' implies a decimal comma, but its file is read with a decimal point. Pass %s (or point)"
+          .formatted(column.name(), text, options.formatArgument("decimal=comma"));
+    }
+    if (isInferredNumber && convertText(text) != null) {
+      return "the quoted value '%s' of column '%s' may be a code, which %s would alter. Pass %s (or VARCHAR)"
+          .formatted(
+              text,
+              column.name(),
+              column.type(),
+              options.formatTypeArgument(column.name(), column.type()));
+    }
+    List<ValueFormat.Value> readings = listReadings(text);
+    if (readings.size() > 1) {
+      return "column '%s' is ambiguous: %s"
+          .formatted(column.name(), describeReadings(options, text, readings.get(0).isNumber()));
+    }
+    ValueFormat.Value value = readings.isEmpty() ? null : readings.get(0);
+    if (formats.isEmpty()) {
+      value = ValueFormat.parseStandardValue(text);
+    }
+    String problem = ValueConversions.describeMismatch(options, column, text, value);
+    if (ValueFormat.isPlaceholder(text)) {
+      return problem
+          + ". If the value is missing, pass "
+          + options.formatArgument("null=" + RecordBuffer.abbreviateText(text));
+    }
+    return value == null && ValueFormat.isValue(text)
+        ? problem
+            + ". The value is invalid, has a symbol, or differs in format from others in its file"
+        : problem;
+  }
+
+  /** Describes a number or a date that has two readings, with the option that chooses one. */
+  public static String describeReadings(TextOptions options, String text, boolean isNumber) {
+    return isNumber
+        ? "the separator of '%s' may mark thousands or decimals. Pass %s (or comma)"
+            .formatted(text, options.formatArgument("decimal=point"))
+        : "the day or the month of '%s' may come first. Save it as YYYY-MM-DD, or pass %s (or mdy)"
+            .formatted(text, options.formatArgument("date-order=dmy"));
+  }
+}

@@ -1,0 +1,220 @@
+package dev.stagewrite.input.text.csv;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.input.TextFormat;
+import dev.stagewrite.input.text.DirectoryValue;
+import dev.stagewrite.input.text.RecordBuffer;
+import dev.stagewrite.input.text.RowBuffer;
+import dev.stagewrite.input.text.RowReader;
+import dev.stagewrite.input.text.TextFile;
+import dev.stagewrite.input.text.TextOptions;
+import dev.stagewrite.input.text.ValueConversions;
+import dev.stagewrite.input.text.ValueFormat;
+import dev.stagewrite.input.text.ValueSample;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of a CSV file in the types of a plan. */
+public final class CsvRowReader implements RowReader {
+  private final TextFile file;
+  private final TextOptions options;
+  private final TextFormat format;
+  private final CsvLayout layout;
+  private final Map<String, Integer> cellsByName = new HashMap<>();
+  private final Field[] fields;
+
+  /** The cells below no name that are no column, because the sample has no value in them. */
+  private final int[] droppedCells;
+
+  private final CsvRows rows;
+  private final CsvRecord record;
+
+  private record Field(int cell, CsvCellConverter converter, @Nullable DirectoryValue directory) {}
+
+  /** Reads {@code columns}, which are among those of {@code format}. */
+  public CsvRowReader(TextFile file, TextFormat format, List<Column> columns) {
+    this.file = file;
+    this.format = format;
+    options = file.getOptions();
+    TextFormat.Dialect dialect = format.dialects().get(file.getInputFile().location().uri());
+    layout = CsvLayout.detectLayout(file, dialect != null && dialect.hasBackslashEscapes());
+    Set<String> plannedNames =
+        format.columns().stream()
+            .map(Column::name)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    layout.checkColumns(file, plannedNames);
+    List<String> names = layout.listColumnNames();
+    names.forEach(name -> cellsByName.put(name, cellsByName.size()));
+    droppedCells =
+        IntStream.range(0, names.size())
+            .filter(cell -> !plannedNames.contains(names.get(cell)))
+            .toArray();
+    List<List<ValueFormat>> valueFormats =
+        dialect == null
+            ? detectValueFormats(columns)
+            : columns.stream()
+                .map(
+                    column ->
+                        dialect.valueFormats().getOrDefault(column.name(), List.of()).stream()
+                            .map(ValueFormat::valueOf)
+                            .toList())
+                .toList();
+    fields = new Field[columns.size()];
+    Arrays.setAll(fields, index -> createField(columns.get(index), valueFormats.get(index)));
+    rows = new CsvRows(file, layout);
+    record = rows.getRecord();
+  }
+
+  private int getCell(Column column) {
+    return requireNonNull(cellsByName.get(column.name()));
+  }
+
+  private Field createField(Column column, List<ValueFormat> valueFormats) {
+    return new Field(
+        getCell(column),
+        new CsvCellConverter(options, column, layout.delimiter(), valueFormats, format.timeZone()),
+        DirectoryValue.findValue(file, column, format.timeZone()));
+  }
+
+  /** Uses the head of the file, so that the formats do not depend on the byte range. */
+  private List<List<ValueFormat>> detectValueFormats(List<Column> columns) {
+    int[] cells = columns.stream().mapToInt(this::getCell).toArray();
+    List<ValueSample> samples = Stream.generate(ValueSample::new).limit(cells.length).toList();
+    try (CsvRows head = new CsvRows(file, layout, 0, Long.MAX_VALUE)) {
+      while (head.readRow() && head.getRecord().getOffset() < TextFile.HEAD_BYTES) {
+        for (int index = 0; index < cells.length; index++) {
+          if (head.getProblem() == null
+              && columns.get(index).type().getKind() != SqlType.Kind.VARCHAR) {
+            head.sampleCell(cells[index], samples.get(index));
+          }
+        }
+      }
+    }
+    for (int index = 0; index < cells.length; index++) {
+      refuseTimeRanges(columns.get(index), samples.get(index));
+    }
+    return IntStream.range(0, cells.length)
+        .mapToObj(
+            index ->
+                CsvCellConverter.narrowFormats(
+                    options, columns.get(index), layout.delimiter(), samples.get(index)))
+        .toList();
+  }
+
+  /**
+   * Refuses an inferred TIMESTAMPTZ column if every value in {@code sample} may be a time range.
+   */
+  private void refuseTimeRanges(Column column, ValueSample sample) {
+    if (!column.type().equals(SqlType.TIMESTAMPTZ) || options.findType(column.name()).isPresent()) {
+      return;
+    }
+    ValueSample.Example timeRange = null;
+    for (ValueSample.Example example : sample.listExamples()) {
+      Matcher match = CsvCellConverter.TIME_RANGE_PATTERN.matcher(example.getText());
+      if (!match.matches()) {
+        return;
+      }
+      if (timeRange == null && match.group("space").isEmpty()) {
+        timeRange = example;
+      }
+    }
+    if (timeRange != null) {
+      throw file.createFailure(
+          timeRange.getRowOffset(),
+          "column '%s' is ambiguous: '%s' may be a time range or a time with a UTC offset. Pass %s (or VARCHAR)"
+              .formatted(
+                  column.name(),
+                  timeRange.getText(),
+                  options.formatTypeArgument(column.name(), "TIMESTAMPTZ")));
+    }
+  }
+
+  @Override
+  public boolean readRow() {
+    if (!rows.readRow()) {
+      return false;
+    }
+    if (record.getOffset() == layout.dataOffset() && rows.getProblem() == null) {
+      refuseUnitRow();
+    }
+    return true;
+  }
+
+  /** Also examines the columns that the query does not read, since it would count the row. */
+  private void refuseUnitRow() {
+    for (Column column : format.columns()) {
+      int cell = getCell(column);
+      String text = record.getCell(cell);
+      if (!rows.isNull(cell)
+          && !column.type().equals(SqlType.NULL)
+          && !(options.findErrorColumn().isPresent() && options.findType(column.name()).isPresent())
+          && ValueConversions.convertValue(text, null, column.type(), format.timeZone()) == null
+          && layout.mayBeUnit(text, record.getOffset())) {
+        throw file.createFailure(
+            record.getOffset(), CsvLayout.describeUnit(options, column.name(), text));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable String appendValues(RowBuffer output) {
+    if (rows.getProblem() != null) {
+      return rows.getProblem() + record.describeEscapeOption();
+    }
+    for (int cell : droppedCells) {
+      if (!rows.isNull(cell)) {
+        return "the value '%s' is in a column without a name. To read that column, pass %s"
+            .formatted(
+                RecordBuffer.abbreviateText(record.getCell(cell)),
+                options.formatTypeArgument(layout.listColumnNames().get(cell), SqlType.VARCHAR));
+      }
+    }
+    for (Field field : fields) {
+      boolean isNull = rows.isNull(field.cell);
+      if (isNull) {
+        output.appendNull();
+      } else if (!field.converter.appendCell(record, field.cell, output)) {
+        String text = record.getCell(field.cell);
+        String ambiguity =
+            options.findErrorColumn().isPresent() ? field.converter.findAmbiguity(text) : null;
+        if (ambiguity != null) {
+          throw file.createFailure(record.getOffset(), ambiguity);
+        }
+        return field.converter.describeProblem(text);
+      }
+      if (field.directory != null) {
+        field.directory.checkValue(
+            isNull ? null : field.converter.convertText(record.getCell(field.cell)),
+            record.getOffset());
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public String getRowText() {
+    return record.getText();
+  }
+
+  @Override
+  public long getRowOffset() {
+    return record.getOffset();
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

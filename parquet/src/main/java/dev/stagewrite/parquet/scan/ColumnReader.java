@@ -1,0 +1,306 @@
+package dev.stagewrite.parquet.scan;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.parquet.ParquetFooter;
+import dev.stagewrite.parquet.predicate.ValueSet;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.PageHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes one column in blocks of rows, each within one page. A block is a set of {@link Values},
+ * and for each row an index into them. A page from which no block is loaded is never decompressed.
+ */
+final class ColumnReader implements AutoCloseable {
+  private final ScanColumn column;
+  private final List<Page> pages;
+  private final ColumnFilter filter;
+  private final PageInput input;
+  private final PageInput levelInput;
+  private final PageInput dictionaryInput;
+  private final Values blockValues;
+  private final Values dictionary;
+  private final EnumColumns enumColumns;
+
+  /** For an ENUM column, the label index of each value of the dictionary. */
+  private final @Nullable Values labelIndexes;
+
+  private final int[] ids;
+  private final int[] levels;
+
+  private int pageIndex;
+  private int openPageIndex = -1;
+  private long dictionaryOffset = -1;
+  private long nextRow;
+  private @Nullable HybridDecoder levelDecoder;
+  private @Nullable HybridDecoder idDecoder;
+  private @Nullable ValueDecoder valueDecoder;
+  private boolean isDictionaryBlock;
+  private int[] indexes = ScanCursor.ALL_ROWS;
+  private boolean hasNulls;
+
+  private boolean isDictionaryInlineAscii;
+
+  ColumnReader(
+      FileChannel channel,
+      PageDecompressor decompressor,
+      ScanFile file,
+      int columnIndex,
+      Map<String, ValueSet> filters) {
+    column = file.getColumns().get(columnIndex);
+    pages = file.getPages(columnIndex);
+    filter = new ColumnFilter(column, filters);
+    input = new PageInput(channel, file.getMapping(), decompressor);
+    levelInput = new PageInput(channel, file.getMapping(), decompressor);
+    dictionaryInput = new PageInput(channel, file.getMapping(), decompressor);
+    blockValues = new Values(column.getVectorBytes());
+    dictionary = new Values(column.getVectorBytes());
+    enumColumns = file.getEnumColumns();
+    labelIndexes =
+        enumColumns.names().contains(column.getName())
+            ? new Values(enumColumns.getVectorBytes())
+            : null;
+    ids = new int[(int) Math.min(ScanCursor.BLOCK_ROW_COUNT, file.getRowCount())];
+    levels = new int[ids.length];
+  }
+
+  boolean hasFilters() {
+    return !filter.isEmpty();
+  }
+
+  /** Returns the size of a value of {@link #getValues} in a vector. */
+  int getVectorBytes() {
+    return labelIndexes == null ? column.getVectorBytes() : enumColumns.getVectorBytes();
+  }
+
+  boolean returnsStrings() {
+    return column.isString() && labelIndexes == null;
+  }
+
+  Values getValues() {
+    return isDictionaryBlock ? requireNonNullElse(labelIndexes, dictionary) : blockValues;
+  }
+
+  int[] getIndexes() {
+    return indexes;
+  }
+
+  boolean hasInlineAsciiDictionary() {
+    return isDictionaryBlock && isDictionaryInlineAscii;
+  }
+
+  boolean hasNulls() {
+    return hasNulls;
+  }
+
+  /** Moves forward to the page that holds {@code row}, and returns the row at which it ends. */
+  long seekPage(long row) {
+    while (pages.get(pageIndex).getEndRow() <= row) {
+      pageIndex++;
+    }
+    return pages.get(pageIndex).getEndRow();
+  }
+
+  /**
+   * Decodes rows of the page that {@link #seekPage} found. Only the first {@code selectedCount} of
+   * the ascending {@code selectedRows} are sure to get an index.
+   */
+  void loadBlock(long firstRow, int rowCount, int[] selectedRows, int selectedCount)
+      throws IOException {
+    if (openPageIndex != pageIndex) {
+      openPage();
+    }
+    while (nextRow < firstRow) {
+      decodeRows((int) Math.min(ids.length, firstRow - nextRow), selectedRows, 0);
+    }
+    decodeRows(rowCount, selectedRows, selectedCount);
+  }
+
+  private void openPage() throws IOException {
+    openPageIndex = pageIndex;
+    Page page = pages.get(pageIndex);
+    nextRow = page.firstRow();
+    if (page.isVersion2()) {
+      DataPageHeaderV2 header = page.header().getData_page_header_v2();
+      int levelBytes = header.getDefinition_levels_byte_length();
+      if (levelBytes > page.header().getCompressed_page_size()) {
+        throw new IOException(
+            "a page of %d bytes states %d bytes of definition levels"
+                .formatted(page.header().getCompressed_page_size(), levelBytes));
+      }
+      levelInput.openRange(
+          page.bodyOffset(), levelBytes, levelBytes, CompressionCodec.UNCOMPRESSED);
+      openBody(
+          input,
+          page,
+          levelBytes,
+          header.isIs_compressed() ? page.codec() : CompressionCodec.UNCOMPRESSED);
+    } else {
+      openBody(input, page, 0, page.codec());
+      if (column.isOptional()) {
+        levelInput.openCopy(input, input.readInteger(4));
+      }
+    }
+    levelDecoder = column.isOptional() ? new HybridDecoder(levelInput, 1) : null;
+    idDecoder = null;
+    valueDecoder = null;
+  }
+
+  private static void openBody(PageInput input, Page page, int skippedBytes, CompressionCodec codec)
+      throws IOException {
+    PageHeader header = page.header();
+    input.openRange(
+        page.bodyOffset() + skippedBytes,
+        header.getCompressed_page_size() - skippedBytes,
+        header.getUncompressed_page_size() - skippedBytes,
+        codec);
+  }
+
+  /** Runs at the first value of a page, since a page of NULLs may lack the encoding's header. */
+  private void openValues() throws IOException {
+    Page page = pages.get(openPageIndex);
+    if (!page.isDictionaryEncoded()) {
+      valueDecoder = ValueDecoder.of(column, page, input);
+      return;
+    }
+    idDecoder = new HybridDecoder(input, input.readInteger(1));
+    Page dictionaryPage = requireNonNull(page.dictionary());
+    if (dictionaryOffset != dictionaryPage.bodyOffset()) {
+      loadDictionary(dictionaryPage);
+    }
+  }
+
+  /** Makes {@code page} the current dictionary, and returns its values. */
+  Values loadDictionary(Page page) throws IOException {
+    dictionaryOffset = page.bodyOffset();
+    openBody(dictionaryInput, page, 0, page.codec());
+    dictionaryInput.requireBytes(dictionaryInput.countRemainingBytes());
+    new PlainDecoder(column, dictionaryInput)
+        .readValues(dictionary, page.header().getDictionary_page_header().getNum_values());
+    filter.loadDictionary(dictionary);
+    isDictionaryInlineAscii =
+        column.isString()
+            && StringHeap.isInlineAscii(dictionary.getWords(), 0, dictionary.getCount());
+    if (labelIndexes != null) {
+      enumColumns.translateDictionary(dictionary, labelIndexes);
+    }
+    return dictionary;
+  }
+
+  /** Returns the fraction of the first dictionary's values that pass; 1 without a dictionary. */
+  double estimatePassingFraction() {
+    Page page = pages.get(0).dictionary();
+    if (page == null || !hasFilters()) {
+      return 1;
+    }
+    try {
+      loadDictionary(page);
+      return filter.getPassingFraction();
+    } catch (IOException e) {
+      // The scan reports the failure, if it needs this dictionary.
+      return 1;
+    }
+  }
+
+  private void decodeRows(int rowCount, int[] selectedRows, int selectedCount) throws IOException {
+    nextRow += rowCount;
+    input.discardConsumedBytes();
+    int valueCount = rowCount;
+    if (levelDecoder != null && !levelDecoder.skipRun(1, rowCount)) {
+      levelDecoder.readValues(levels, rowCount);
+      valueCount = sumLevels(rowCount);
+    }
+    if (valueCount > 0 && idDecoder == null && valueDecoder == null) {
+      openValues();
+    }
+    isDictionaryBlock = idDecoder != null;
+    if (idDecoder != null && valueCount == rowCount && 2 * selectedCount < rowCount) {
+      int maximum = dictionary.getCount() - 1;
+      if (!idDecoder.readSelectedValues(ids, rowCount, selectedRows, selectedCount, maximum)) {
+        throw createIdException(maximum);
+      }
+    } else if (idDecoder != null) {
+      idDecoder.readValues(ids, valueCount);
+      checkIds(ids, valueCount, dictionary.getCount() - 1);
+    } else if (valueDecoder != null) {
+      valueDecoder.readValues(blockValues, valueCount);
+    } else {
+      blockValues.resetValues(0);
+    }
+    indexes = isDictionaryBlock ? ids : ScanCursor.ALL_ROWS;
+    hasNulls = valueCount < rowCount;
+    if (hasNulls) {
+      insertNulls(rowCount);
+    }
+  }
+
+  private static void checkIds(int[] ids, int count, int maximum) throws IOException {
+    int signs = 0;
+    for (int index = 0; index < count; index++) {
+      signs |= ids[index] | (maximum - ids[index]);
+    }
+    if (signs < 0) {
+      throw createIdException(maximum);
+    }
+  }
+
+  private static IOException createIdException(int maximum) {
+    return new IOException("a dictionary id is above " + maximum);
+  }
+
+  private int sumLevels(int rowCount) {
+    int sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sum += levels[row];
+    }
+    return sum;
+  }
+
+  /** Replaces each definition level by the index of the row's value. */
+  private void insertNulls(int rowCount) {
+    int[] valueIndexes = indexes;
+    int nullIndex = getValues().getCount();
+    for (int row = 0, position = 0; row < rowCount; row++) {
+      int level = levels[row];
+      levels[row] = nullIndex + ((valueIndexes[position] - nullIndex) & -level);
+      position += level;
+    }
+    indexes = levels;
+  }
+
+  /** Clears the bits of rows that fail the filters, and returns whether any bit remains. */
+  boolean filterRows(long[] selection, int rowCount) {
+    long remainingBits = 0;
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      int end = Math.min(rowCount, start + Long.SIZE);
+      selection[start / Long.SIZE] &=
+          isDictionaryBlock
+              ? filter.matchIds(indexes, start, end)
+              : filter.matchValues(blockValues, indexes, start, end);
+      remainingBits |= selection[start / Long.SIZE];
+    }
+    return remainingBits != 0;
+  }
+
+  /** Returns the error for a failure to decode the open page. */
+  StagewriteException createCorruptException(Exception cause) {
+    return ParquetFooter.createCorruptException(
+        pages.get(openPageIndex).source(),
+        new IOException("in column '" + column.getName() + "', " + cause.getMessage(), cause));
+  }
+
+  @Override
+  public void close() {
+    input.close();
+    levelInput.close();
+    dictionaryInput.close();
+  }
+}

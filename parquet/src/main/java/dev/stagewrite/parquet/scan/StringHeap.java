@@ -1,0 +1,143 @@
+package dev.stagewrite.parquet.scan;
+
+import static dev.stagewrite.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stagewrite.engine.NativeMemory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
+import java.util.Arrays;
+
+/**
+ * Validates the strings of a vector, and moves those that are not inline to native memory, where
+ * they stay until the next chunk.
+ */
+final class StringHeap implements AutoCloseable {
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private final NativeMemory memory = new NativeMemory();
+  private final CharsetDecoder decoder = UTF_8.newDecoder();
+  private final CharBuffer characters = CharBuffer.allocate(1024);
+
+  /** The vector's rows whose second word is an offset into {@link #bytes}. */
+  private final int[] externalRows;
+
+  private final int[] positions;
+  private int externalCount;
+
+  /** Each string follows a zero byte, so that the whole is valid UTF-8 only if every string is. */
+  private byte[] bytes = new byte[0];
+
+  private int sizeBytes;
+
+  /** For each value of a block, the offset of its copy or 0, so that it is copied only once. */
+  private int[] offsetsByIndex = new int[0];
+
+  StringHeap(int capacity) {
+    externalRows = new int[capacity];
+    positions = new int[capacity];
+  }
+
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /**
+   * Returns true if the strings from {@code start} to {@code end} need no copy and no validation.
+   */
+  static boolean isInlineAscii(long[] words, int start, int end) {
+    for (int row = start; row < end; row++) {
+      if (getSpecialBits(words[2 * row], words[2 * row + 1]) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns 0 only for the two words of an inline ASCII string. */
+  private static long getSpecialBits(long first, long second) {
+    return ((first | second) & HIGH_BITS) | ((MAXIMUM_INLINE_BYTES - (int) first) >>> 31);
+  }
+
+  /**
+   * Adds the strings of the {@code count} block rows from {@code rows[start]}, which were gathered
+   * into {@code words} from {@code firstRow}.
+   */
+  void addStrings(
+      Values values, int[] indexes, int[] rows, int start, int count, long[] words, int firstRow)
+      throws IOException {
+    if (offsetsByIndex.length < values.getCount()) {
+      offsetsByIndex = new int[values.getCount()];
+    }
+    int firstOffset = sizeBytes;
+    int specialCount = findSpecialStrings(words, firstRow, count);
+    for (int special = 0; special < specialCount; special++) {
+      int index = indexes[rows[start + positions[special]]];
+      if (offsetsByIndex[index] == 0) {
+        offsetsByIndex[index] = copyString(values, index);
+      }
+      int row = firstRow + positions[special];
+      if ((int) words[2 * row] > MAXIMUM_INLINE_BYTES) {
+        words[2 * row + 1] = offsetsByIndex[index];
+        externalRows[externalCount++] = row;
+      }
+    }
+    for (int special = 0; special < specialCount; special++) {
+      offsetsByIndex[indexes[rows[start + positions[special]]]] = 0;
+    }
+    checkUtf8(ByteBuffer.wrap(bytes, firstOffset, sizeBytes - firstOffset));
+  }
+
+  private int findSpecialStrings(long[] words, int firstRow, int count) {
+    int specialCount = 0;
+    for (int position = 0; position < count; position++) {
+      int row = firstRow + position;
+      long bits = getSpecialBits(words[2 * row], words[2 * row + 1]);
+      positions[specialCount] = position;
+      specialCount += (int) ((bits | -bits) >>> 63);
+    }
+    return specialCount;
+  }
+
+  private int copyString(Values values, int index) {
+    int offset = sizeBytes + 1;
+    sizeBytes = offset + values.getLength(index);
+    if (sizeBytes > bytes.length) {
+      bytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 2);
+    }
+    bytes[offset - 1] = 0;
+    values.copyString(index, bytes, offset);
+    return offset;
+  }
+
+  private void checkUtf8(ByteBuffer text) throws IOException {
+    decoder.reset();
+    CoderResult result;
+    do {
+      result = decoder.decode(text, characters.clear(), true);
+    } while (result.isOverflow());
+    if (result.isError()) {
+      throw new IOException("a string is not valid UTF-8");
+    }
+  }
+
+  /** Replaces the strings' offsets in {@code words} by pointers. */
+  void flushStrings(long[] words) {
+    if (externalCount > 0) {
+      long address = memory.storeBytes(bytes, sizeBytes);
+      for (int index = 0; index < externalCount; index++) {
+        words[2 * externalRows[index] + 1] += address;
+      }
+    }
+    externalCount = 0;
+    sizeBytes = 0;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}

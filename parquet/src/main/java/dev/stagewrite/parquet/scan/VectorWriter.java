@@ -1,0 +1,148 @@
+package dev.stagewrite.parquet.scan;
+
+import dev.stagewrite.engine.NativeFunction;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the selected rows of a column's blocks, and stores them in a DuckDB vector. */
+final class VectorWriter implements AutoCloseable {
+  private final int widthBytes;
+  private final long[] words;
+  private final byte[] bytes;
+  private final long[] validity;
+  private final @Nullable StringHeap strings;
+  private int rowCount;
+  private boolean hasNulls;
+
+  VectorWriter(ColumnReader reader, int capacity) {
+    widthBytes = reader.getVectorBytes();
+    words = new long[widthBytes == 16 ? 2 * capacity : capacity];
+    bytes = new byte[widthBytes == 1 ? capacity : 0];
+    validity = new long[(capacity + 63) / 64];
+    strings = reader.returnsStrings() ? new StringHeap(capacity) : null;
+  }
+
+  long getStringSizeBytes() {
+    return strings == null ? 0 : strings.getSizeBytes();
+  }
+
+  /** Appends the {@code count} rows from {@code rows[start]} of the reader's block. */
+  void appendRows(ColumnReader reader, int[] rows, int start, int count) throws IOException {
+    Values values = reader.getValues();
+    int[] indexes = reader.getIndexes();
+    if (widthBytes == 16) {
+      gatherPairs(values.getWords(), indexes, rows, start, count);
+    } else if (indexes != ScanCursor.ALL_ROWS && rows == ScanCursor.ALL_ROWS) {
+      gatherWords(values.getWords(), indexes, start, count);
+    } else if (indexes != ScanCursor.ALL_ROWS) {
+      gatherWords(values.getWords(), indexes, rows, start, count);
+    } else if (rows != ScanCursor.ALL_ROWS) {
+      gatherWords(values.getWords(), rows, start, count);
+    } else {
+      System.arraycopy(values.getWords(), start, words, rowCount, count);
+    }
+    if (strings != null
+        && !reader.hasInlineAsciiDictionary()
+        && !StringHeap.isInlineAscii(words, rowCount, rowCount + count)) {
+      strings.addStrings(values, indexes, rows, start, count, words, rowCount);
+    }
+    if (reader.hasNulls()) {
+      markNulls(values.getCount(), indexes, rows, start, count);
+    }
+    rowCount += count;
+  }
+
+  private void gatherWords(long[] source, int[] indexes, int[] rows, int start, int count) {
+    long[] target = words;
+    int firstRow = rowCount;
+    for (int position = 0; position < count; position++) {
+      target[firstRow + position] = source[indexes[rows[start + position]]];
+    }
+  }
+
+  private void gatherWords(long[] source, int[] rows, int start, int count) {
+    long[] target = words;
+    int firstRow = rowCount;
+    for (int position = 0; position < count; position++) {
+      target[firstRow + position] = source[rows[start + position]];
+    }
+  }
+
+  private void gatherPairs(long[] source, int[] indexes, int[] rows, int start, int count) {
+    long[] target = words;
+    int firstWord = 2 * rowCount;
+    for (int position = 0; position < count; position++) {
+      int index = indexes[rows[start + position]];
+      target[firstWord + 2 * position] = source[2 * index];
+      target[firstWord + 2 * position + 1] = source[2 * index + 1];
+    }
+  }
+
+  private void markNulls(int nullIndex, int[] indexes, int[] rows, int start, int count) {
+    if (!hasNulls) {
+      hasNulls = true;
+      Arrays.fill(validity, -1L);
+    }
+    for (int position = 0; position < count; ) {
+      int wordIndex = (rowCount + position) / 64;
+      long nullBits = 0;
+      for (int end = Math.min(count, 64 * wordIndex + 64 - rowCount); position < end; position++) {
+        long nullBit = (nullIndex - 1L - indexes[rows[start + position]]) >>> 63;
+        nullBits |= nullBit << (rowCount + position);
+      }
+      validity[wordIndex] &= ~nullBits;
+    }
+  }
+
+  /** Moves the rows, of which there is at least one, to an empty vector. */
+  void flushRows(ByteBuffer vector) {
+    ByteBuffer data =
+        NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) widthBytes * rowCount);
+    if (strings != null) {
+      strings.flushStrings(words);
+    }
+    if (widthBytes >= 8) {
+      data.asLongBuffer().put(words, 0, widthBytes / 8 * rowCount);
+    } else {
+      putNarrowValues(data);
+    }
+    if (hasNulls) {
+      NativeFunction.VECTOR_ENSURE_VALIDITY_WRITABLE.call(vector);
+      NativeFunction.VECTOR_GET_VALIDITY
+          .callForBuffer(vector, (long) rowCount)
+          .asLongBuffer()
+          .put(validity, 0, (rowCount + 63) / 64);
+    }
+    rowCount = 0;
+    hasNulls = false;
+  }
+
+  private void putNarrowValues(ByteBuffer data) {
+    if (widthBytes == 4) {
+      int pairCount = rowCount / 2;
+      data.putInt(4 * (rowCount - 1), (int) words[rowCount - 1]);
+      for (int index = 0; index < pairCount; index++) {
+        words[index] = (words[2 * index] & 0xffffffffL) | (words[2 * index + 1] << 32);
+      }
+      data.asLongBuffer().put(words, 0, pairCount);
+    } else if (widthBytes == 2) {
+      for (int row = 0; row < rowCount; row++) {
+        data.putShort(2 * row, (short) words[row]);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        bytes[row] = (byte) words[row];
+      }
+      data.put(0, bytes, 0, rowCount);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (strings != null) {
+      strings.close();
+    }
+  }
+}

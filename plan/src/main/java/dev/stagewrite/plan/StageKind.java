@@ -1,0 +1,18 @@
+package dev.stagewrite.plan;
+
+/** Where the SQL of a query stage comes from, and how much of its input the stage reads. */
+public enum StageKind {
+  /** Printed from the planner's operators. */
+  OPERATORS,
+  /** As {@link #OPERATORS}, but it estimates quantiles, so it may omit parts of its scans. */
+  SAMPLE,
+  /** The user's whole query, in one batch. */
+  UNDIVIDED,
+  /** Any other SQL, such as that of a correction. It may contain text of the user. */
+  CUSTOM;
+
+  /** Returns whether the SQL may name a column of an input that its scan does not read. */
+  public boolean mayNameUnreadColumns() {
+    return this == UNDIVIDED || this == CUSTOM;
+  }
+}

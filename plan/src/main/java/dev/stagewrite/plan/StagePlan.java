@@ -1,0 +1,138 @@
+package dev.stagewrite.plan;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/**
+ * One query stage. Each of its batches runs {@code sql} over its share of the sources, and the
+ * stage's result is the concatenation of the batches' results.
+ *
+ * <p>The batches are, in this order: those that the plan describes, which read the SPLIT scans;
+ * those of each SPLIT exchange source, in the order of {@code sources}; and those of the
+ * PARTITIONED sources. A batch sees no rows of the sources of the other groups, and all rows of
+ * every WHOLE source. A stage with only WHOLE sources, or none, has exactly one batch.
+ *
+ * @param sql one SELECT over the views of {@code sources}
+ * @param description what the stage does, in words for the user
+ * @param estimatedInputBytes the stored size of what the stage reads
+ * @param estimatedOutputBytes the stored size of what the stage writes
+ * @param isOrderSensitive whether the result depends on the order of rows, so that a batch must run
+ *     on one thread
+ */
+public record StagePlan(
+    StageKind kind,
+    String sql,
+    String description,
+    List<StageSource> sources,
+    StageSink sink,
+    long estimatedInputBytes,
+    long estimatedOutputBytes,
+    Reproducibility reproducibility,
+    boolean isOrderSensitive,
+    StageHints hints) {
+
+  /** The most stored bytes of a WHOLE source. */
+  public static final long WHOLE_SOURCE_LIMIT_BYTES = 8_000_000_000L;
+
+  /** Gives the kind CUSTOM to a stage of format version 2, which has no {@code kind}. */
+  @JsonCreator
+  public StagePlan {
+    kind = Objects.requireNonNullElse(kind, StageKind.CUSTOM);
+  }
+
+  /** Creates a stage of the kind CUSTOM. */
+  public StagePlan(
+      String sql,
+      String description,
+      List<StageSource> sources,
+      StageSink sink,
+      long estimatedInputBytes,
+      long estimatedOutputBytes,
+      Reproducibility reproducibility,
+      boolean isOrderSensitive,
+      StageHints hints) {
+    this(
+        StageKind.CUSTOM,
+        sql,
+        description,
+        sources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints);
+  }
+
+  /** Returns the sources that read an input. */
+  public List<ScanSource> listScans() {
+    return sources.stream()
+        .filter(ScanSource.class::isInstance)
+        .map(ScanSource.class::cast)
+        .toList();
+  }
+
+  /** Returns the sources that read another stage. */
+  public List<ExchangeSource> listExchanges() {
+    return sources.stream()
+        .filter(ExchangeSource.class::isInstance)
+        .map(ExchangeSource.class::cast)
+        .toList();
+  }
+
+  /** Returns the sources that read another stage in {@code mode}. */
+  public List<ExchangeSource> listExchanges(ReadMode mode) {
+    return listExchanges().stream().filter(source -> source.mode() == mode).toList();
+  }
+
+  /** Returns the same stage with another sink. */
+  public StagePlan withSink(StageSink otherSink) {
+    return new StagePlan(
+        kind,
+        sql,
+        description,
+        sources,
+        otherSink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints);
+  }
+
+  /** Returns the same stage with other sources. */
+  public StagePlan withSources(List<StageSource> otherSources) {
+    return new StagePlan(
+        kind,
+        sql,
+        description,
+        otherSources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints);
+  }
+
+  /** Returns the same stage with {@code mapper} applied to its SQL and to its unreduced SQL. */
+  public StagePlan mapSql(UnaryOperator<String> mapper) {
+    String unreducedSql = hints.unreducedSql();
+    return new StagePlan(
+        kind,
+        mapper.apply(sql),
+        description,
+        sources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        StageHints.of(
+            hints.disabledOptimizers(),
+            hints.joinOptions(),
+            unreducedSql == null ? null : mapper.apply(unreducedSql)));
+  }
+}

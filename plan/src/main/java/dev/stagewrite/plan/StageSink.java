@@ -1,0 +1,13 @@
+package dev.stagewrite.plan;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** Where the result of a query stage goes. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = TableSink.class, name = "table"),
+  @JsonSubTypes.Type(value = ExchangeSink.class, name = "exchange"),
+  @JsonSubTypes.Type(value = RemovalSink.class, name = "removal")
+})
+public sealed interface StageSink permits TableSink, ExchangeSink, RemovalSink {}

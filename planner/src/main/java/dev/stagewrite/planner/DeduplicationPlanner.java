@@ -1,0 +1,376 @@
+package dev.stagewrite.planner;
+
+import dev.stagewrite.exchange.ExchangeWriter;
+import dev.stagewrite.input.InputFile;
+import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.BatchInput;
+import dev.stagewrite.plan.ExchangeRange;
+import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.planner.estimate.Estimate;
+import dev.stagewrite.sql.relation.Aggregate;
+import dev.stagewrite.sql.relation.AggregateCall;
+import dev.stagewrite.sql.relation.ColumnPruner;
+import dev.stagewrite.sql.relation.Expression;
+import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.relation.Filter;
+import dev.stagewrite.sql.relation.Join;
+import dev.stagewrite.sql.relation.JoinKey;
+import dev.stagewrite.sql.relation.JoinType;
+import dev.stagewrite.sql.relation.Operator;
+import dev.stagewrite.sql.relation.Project;
+import dev.stagewrite.sql.relation.Relation;
+import dev.stagewrite.sql.relation.SetOperation;
+import dev.stagewrite.sql.relation.SortKey;
+import dev.stagewrite.sql.relation.Window;
+import dev.stagewrite.sql.relation.WindowCall;
+import dev.stagewrite.sql.syntax.OrderKey;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Plans a window of which only rank 1 is kept. It ranks only the keys and positions of wide rows,
+ * and selects rows by position in a second scan, so the other columns are never sorted or exchanged
+ * (journal/deduplication.md).
+ */
+final class DeduplicationPlanner {
+  /**
+   * If whole rows are this much wider than their keys, a second scan costs less than sorting them.
+   */
+  private static final double WIDE_ROW_FACTOR = 1.5;
+
+  /** The stored size of a row's split id and number in an exchange. */
+  private static final double POSITION_BYTES = 2;
+
+  /** Each of this many parts of the hash range lies in one exchange partition, or rarely in two. */
+  private static final int HASH_PART_BITS = 30;
+
+  private static final Expression ROW_NUMBER = Expression.of("row_number() OVER ()");
+  private static final Expression SPLIT_ID =
+      Expression.of("CAST(getvariable('" + BatchInput.SPLIT_ID_VARIABLE + "') AS INTEGER)");
+  private static final Expression FIRST_RANK = Expression.of("CAST(1 AS BIGINT)");
+
+  private final PlanningContext context;
+  private final ExpressionFactory factory;
+  private final ExchangePlanner exchanges;
+  private final PlannerSettings settings;
+
+  DeduplicationPlanner(
+      PlanningContext context, ExchangePlanner exchanges, PlannerSettings settings) {
+    this.context = context;
+    this.factory = context.factory();
+    this.exchanges = exchanges;
+    this.settings = settings;
+  }
+
+  /** Returns the rows of rank 1, or all rows, of a subplan that keeps each key in one batch. */
+  Subplan planInBatch(Window window, Subplan grouped) {
+    Estimate estimate = grouped.estimate();
+    boolean isWide =
+        estimate.getHashedRowBytes(grouped.root().listColumns())
+            > WIDE_ROW_FACTOR * estimate.getHashedRowBytes(listRankedColumns(window));
+    boolean canScanTwice = Determinism.repeatsOrder(grouped.root());
+    if (canScanTwice && canAggregate(window, grouped)) {
+      return grouped.withRoot(selectByLeastSortKey(window, grouped.root()));
+    }
+    if (!canScanTwice || !isWide) {
+      return grouped.addOperator(window);
+    }
+    String number = factory.createColumn();
+    boolean keepsMostRows = keepsMostRows(window, grouped);
+    Operator ranked = filterByRank(window, numberRows(grouped.root(), number), keepsMostRows);
+    return grouped.withRoot(selectByNumber(window, grouped.root(), ranked, number, keepsMostRows));
+  }
+
+  /** The aggregate's states cannot spill, so its batches must be divisible into passes. */
+  private boolean canAggregate(Window window, Subplan grouped) {
+    WindowCall rank = getRankCall(window);
+    return rank.call().hasName("row_number")
+        && !rank.over().orderKeys().isEmpty()
+        && !context.statement().hasCollation()
+        && !grouped.sources().isEmpty()
+        && grouped.sources().stream().allMatch(source -> source.mode() == ReadMode.PARTITIONED);
+  }
+
+  /** Finds the first row of each key by a hash aggregate, which costs less than a sort. */
+  private Operator selectByLeastSortKey(Window window, Operator rows) {
+    StringJoiner template = new StringJoiner(", ", "create_sort_key(", ")");
+    List<Expression> terms = new ArrayList<>();
+    for (OrderKey order : getRankCall(window).over().orderKeys()) {
+      template.add("%s, " + SortKey.formatModifiers(order));
+      terms.add(factory.createExpression(order.expression()));
+    }
+    // The constant keeps DuckDB from returning a short key as a BIGINT, which has another order.
+    template.add("'', 'ASC NULLS LAST'");
+    String number = factory.createColumn();
+    String firstNumber = factory.createColumn();
+    AggregateCall call =
+        new AggregateCall(
+            "arg_min",
+            List.of(
+                Expression.ofColumn(number),
+                Expression.of(template.toString(), terms.toArray(Expression[]::new))),
+            false,
+            List.of(),
+            null,
+            false);
+    Operator firstNumbers =
+        new Aggregate(
+            numberRows(rows, number), window.keys(), Map.of(firstNumber, call), List.of());
+    return selectByNumber(window, rows, firstNumbers, firstNumber, /* isAntiJoin= */ false);
+  }
+
+  /**
+   * Returns whether {@code input} can be read twice, and reading its keys again moves fewer bytes
+   * than exchanging its other columns.
+   */
+  boolean isKeyExchangeCheaper(Window window, Subplan input) {
+    if (!settings.isAdaptive()
+        || window.keys().isEmpty()
+        || !Determinism.repeatsOrder(input.root())
+        || !input.sources().stream()
+            .allMatch(
+                source ->
+                    source instanceof Source.InputScan scan
+                        && scan.mode() == ReadMode.SPLIT
+                        && scan.division() == null)
+        || exchanges.isReductionLarge(input, window.keys())) {
+      return false;
+    }
+    Subplan keys = pruneColumns(input, listRankedColumns(window));
+    return keys.estimateInputBytes() + POSITION_BYTES * input.estimate().rowCount()
+        < input.estimateOutputBytes() - keys.estimateOutputBytes();
+  }
+
+  /**
+   * Returns the rows of rank 1, from three stages. The first exchanges the keys with their
+   * positions. The second ranks them, which decides ties once, and sends each position to its
+   * split. The third reads the same splits as the first.
+   */
+  Subplan planKeyExchange(Window window, Subplan input) {
+    String splitId = factory.createColumn();
+    String number = factory.createColumn();
+    Subplan keys = pruneColumns(input, listRankedColumns(window));
+    List<BatchDescription> splits = listSplits(keys);
+    keys = assignBatches(keys, splits);
+    keys = keys.addOperator(numberRows(keys.root(), number));
+    keys = keys.selectColumns(keys.root().listColumns(), Map.of(splitId, SPLIT_ID));
+
+    boolean keepsMostRows = keepsMostRows(window, input);
+    Subplan positions =
+        exchanges.exchangeRows(
+            exchangeAndRank(window, keys, number, keepsMostRows)
+                .selectColumns(List.of(splitId, number), Map.of()),
+            ReadMode.BY_SPLIT,
+            List.of(splitId));
+    Operator ownPositions = filterRows(positions.root(), "%s = " + SPLIT_ID.getSql(), splitId);
+
+    Subplan rows = assignBatches(input, addRanges(splits, positions.sources().get(0).viewName()));
+    List<Source> sources = new ArrayList<>(rows.sources());
+    sources.addAll(positions.sources());
+    return new Subplan(
+        selectByNumber(window, rows.root(), ownPositions, number, keepsMostRows),
+        sources,
+        Map.of(),
+        input.estimate(),
+        List.of());
+  }
+
+  /**
+   * Exchanges {@code keys}, and returns the rows of rank 1, or with {@code selectsOutranked} the
+   * others.
+   */
+  private Subplan exchangeAndRank(
+      Window window, Subplan keys, String number, boolean selectsOutranked) {
+    if (!exchanges.isReductionUseful(keys, window.keys())) {
+      Subplan exchanged = exchanges.partitionRows(keys, window.keys());
+      return exchanged.withRoot(filterExchangedByRank(window, exchanged.root(), selectsOutranked));
+    }
+    // A row that is outranked in its own split gets a salt above 0, which spreads a frequent key.
+    String salt = factory.createColumn();
+    List<String> columns = keys.root().listColumns();
+    Subplan salted =
+        keys.addOperator(window)
+            .selectColumns(
+                columns,
+                Map.of(
+                    salt,
+                    Expression.of(
+                        "CASE WHEN %s > 1 THEN %s ELSE 0 END",
+                        Expression.ofColumn(getRankColumn(window)), Expression.ofColumn(number))));
+    Subplan exchanged =
+        exchanges.exchangeReducedRows(
+            keys,
+            salted,
+            Operator.mergeColumns(window.keys(), List.of(salt)),
+            new Project(keys.root(), columns, Map.of(salt, Expression.of("CAST(0 AS BIGINT)"))));
+    Operator ranked =
+        filterExchangedByRank(
+            window, filterRows(exchanged.root(), "%s = 0", salt), selectsOutranked);
+    return exchanged.withRoot(
+        selectsOutranked
+            ? new SetOperation(
+                "UNION ALL",
+                Stream.of(ranked, filterRows(exchanged.root(), "%s > 0", salt))
+                    .map(branch -> new Relation(branch, columns, List.of()))
+                    .toList(),
+                columns)
+            : ranked);
+  }
+
+  /** Only a row whose key is repeated can be outranked, so no other row is sorted. */
+  private Operator filterExchangedByRank(Window window, Operator rows, boolean selectsOutranked) {
+    if (!selectsOutranked) {
+      return filterByRank(window, rows, false);
+    }
+    Expression hash =
+        Expression.of(
+            "hash(" + String.join(", ", Collections.nCopies(window.keys().size(), "%s")) + ")",
+            window.keys().stream().map(Expression::ofColumn).toArray(Expression[]::new));
+    JoinKey hashes = new JoinKey(factory.createColumn(), JoinKey.EQUAL, factory.createColumn());
+    String count = factory.createColumn();
+    Operator counts =
+        new Aggregate(
+            new Project(rows, List.of(), Map.of(hashes.rightColumn(), hash)),
+            List.of(hashes.rightColumn()),
+            Map.of(count, AggregateCall.of("count_star")),
+            List.of());
+    return filterByRank(
+        window,
+        new Join(
+            JoinType.SEMI,
+            false,
+            Project.addColumns(rows, Map.of(hashes.leftColumn(), hash)),
+            filterRows(counts, "%s > 1", count),
+            List.of(hashes),
+            List.of(),
+            null),
+        true);
+  }
+
+  private static Operator filterByRank(Window window, Operator rows, boolean selectsOutranked) {
+    return filterRows(
+        window.mapInputs(unused -> rows),
+        selectsOutranked ? "%s > 1" : "%s = 1",
+        getRankColumn(window));
+  }
+
+  /** Returns one batch for each split, whose id is its index. */
+  private List<BatchDescription> listSplits(Subplan keys) {
+    int roundCount =
+        BatchSizer.chooseMinimumRoundCount(
+            keys.estimateInputBytes(),
+            keys.estimateOutputBytes(),
+            0,
+            settings.sizing().slotCount());
+    List<BatchDescription> splits = new ArrayList<>();
+    for (Source source : keys.sources()) {
+      for (List<InputFile> files :
+          context
+              .divider()
+              .splitForExchange(((Source.InputScan) source).input().files(), roundCount)) {
+        splits.add(
+            BatchDescription.of(source.viewName(), new BatchInput(files, null, splits.size())));
+      }
+    }
+    return splits;
+  }
+
+  /** Gives each of {@code splits} the part of the exchange {@code viewName} that holds its id. */
+  private List<BatchDescription> addRanges(List<BatchDescription> splits, String viewName) {
+    List<Integer> parts =
+        context
+            .engine()
+            .query(
+                "SELECT (%s >> %s)::INTEGER FROM (SELECT range::INTEGER AS id FROM range(%s)) ORDER BY id"
+                    .formatted(
+                        ExchangeWriter.formatHash(new ExchangeSink(List.of(), List.of("id"))),
+                        Long.SIZE - HASH_PART_BITS,
+                        splits.size()),
+                row -> row.getInt(1));
+    return IntStream.range(0, splits.size())
+        .mapToObj(
+            id ->
+                new BatchDescription(
+                    splits.get(id).splits(),
+                    Map.of(
+                        viewName,
+                        new ExchangeRange(
+                            0, 0, parts.get(id), parts.get(id) + 1, 1 << HASH_PART_BITS, 0))))
+        .toList();
+  }
+
+  private static Subplan assignBatches(Subplan scans, List<BatchDescription> batches) {
+    Map<String, String> keyColumns = new HashMap<>();
+    scans.sources().forEach(source -> keyColumns.put(source.viewName(), "its files"));
+    KeyDivision division = new KeyDivision(keyColumns, "fixed splits", batches);
+    return scans.fixDivision(source -> ((Source.InputScan) source).withDivision(division));
+  }
+
+  /** Returns a subplan of only {@code columns}, whose scans fetch only what those need. */
+  private static Subplan pruneColumns(Subplan scans, Set<String> columns) {
+    Operator root = ColumnPruner.pruneColumns(scans.root(), columns);
+    return scans
+        .withRoot(root)
+        .fixDivision(
+            source ->
+                ((Source.InputScan) source)
+                    .withColumns(ColumnPruner.listScannedColumns(root, source.viewName())));
+  }
+
+  private static Operator filterRows(Operator rows, String template, String column) {
+    return new Filter(rows, List.of(Expression.of(template, Expression.ofColumn(column))));
+  }
+
+  /**
+   * Returns the {@code rows} whose number is in {@code numbered}, or with {@code isAntiJoin} is
+   * not.
+   */
+  private Operator selectByNumber(
+      Window window, Operator rows, Operator numbered, String numberColumn, boolean isAntiJoin) {
+    JoinKey numbers = new JoinKey(factory.createColumn(), JoinKey.EQUAL, numberColumn);
+    Join join =
+        new Join(
+            isAntiJoin ? JoinType.ANTI : JoinType.SEMI,
+            false,
+            numberRows(rows, numbers.leftColumn()),
+            Project.keepColumns(numbered, List.of(numberColumn)),
+            List.of(numbers),
+            List.of(),
+            null);
+    return new Project(join, rows.listColumns(), Map.of(getRankColumn(window), FIRST_RANK));
+  }
+
+  private static boolean keepsMostRows(Window window, Subplan input) {
+    return 2 * input.estimate().countGroups(window.keys()) > input.estimate().rowCount();
+  }
+
+  private static String getRankColumn(Window window) {
+    return window.calls().keySet().iterator().next();
+  }
+
+  private static Set<String> listRankedColumns(Window window) {
+    return Set.copyOf(
+        Operator.mergeColumns(window.keys(), Expression.listColumns(window.listExpressions())));
+  }
+
+  static Operator numberRows(Operator rows, String column) {
+    return new Window(rows, List.of(), Map.of(column, ROW_NUMBER), List.of());
+  }
+
+  /** Returns whether {@code operator} only numbers the rows of its batch, in their order. */
+  static boolean isRowNumbering(Operator operator) {
+    return operator instanceof Window window && window.calls().containsValue(ROW_NUMBER);
+  }
+
+  private static WindowCall getRankCall(Window window) {
+    return WindowCall.find(window.listExpressions().iterator().next()).orElseThrow();
+  }
+}

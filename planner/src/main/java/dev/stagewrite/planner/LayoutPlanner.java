@@ -1,0 +1,328 @@
+package dev.stagewrite.planner;
+
+import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.BatchTiling;
+import dev.stagewrite.plan.ExchangeColumn;
+import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.RangePartitioning;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.Reproducibility;
+import dev.stagewrite.plan.RowOrder;
+import dev.stagewrite.plan.ScanSource;
+import dev.stagewrite.plan.SizingSettings;
+import dev.stagewrite.plan.StageHints;
+import dev.stagewrite.plan.StageKind;
+import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.StageSink;
+import dev.stagewrite.plan.StageSource;
+import dev.stagewrite.plan.TableSink;
+import dev.stagewrite.plan.TableSink.Arrangement;
+import dev.stagewrite.sql.relation.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Arranges a query's result in files. It changes the graph's last stage, and adds the stages that
+ * bring the rows of a table partition or of a range of the sort order together. No choice here can
+ * change the set of rows. See journal/file-layout.md.
+ */
+final class LayoutPlanner {
+  private static final String ROWS_VIEW = "arranged_rows";
+  private static final ExchangeColumn PARTITION_HASH =
+      new ExchangeColumn("partition_hash", "CAST(NULL AS UBIGINT)");
+
+  /** Every row carries these bits. They leave 64 values for each of 16,384 exchange partitions. */
+  private static final int PARTITION_HASH_BITS = 20;
+
+  /** One batch sorts this much faster than two more stages could sample it. */
+  private static final long SINGLE_SORT_BYTES = 16_000_000;
+
+  /** The output that a batch can hold in open files, however its partitions are interleaved. */
+  private static final long OPEN_FILES_BYTES = 100_000_000;
+
+  /** The exchange size above which its readers get more than {@link #OPEN_FILES_BYTES}. */
+  private static final long LARGE_EXCHANGE_BYTES = 25_000_000_000L;
+
+  private final PlanningContext context;
+  private final SizingSettings sizing;
+  private final FileLayout layout;
+  private final ResultRows rows;
+  private final List<StagePlan> stages;
+  private final List<List<BatchDescription>> batches;
+  private final StagePlan lastStage;
+  private final List<BatchDescription> lastBatches;
+  private final Set<String> keyColumns = new TreeSet<>();
+  private final List<SortKey> partitionKeys;
+  private final List<SortKey> sortKeys;
+
+  LayoutPlanner(
+      PlanningContext context,
+      SizingSettings sizing,
+      FileLayout layout,
+      PlannedGraph graph,
+      ResultRows rows) {
+    this.context = context;
+    this.sizing = sizing;
+    this.layout = layout;
+    this.rows = rows;
+    stages = new ArrayList<>(graph.stages());
+    batches = new ArrayList<>(graph.batches());
+    lastStage = stages.remove(stages.size() - 1);
+    lastBatches = batches.remove(batches.size() - 1);
+    partitionKeys =
+        layout.spec().fields().stream()
+            .map(
+                field ->
+                    new SortKey(layout.formatPartitionKey(field, this::useKeyColumn), false, false))
+            .toList();
+    if (layout.sortOrder().isSorted()) {
+      sortKeys = layout.formatSortKeys(this::useKeyColumn);
+    } else {
+      sortKeys = rows.getOrder();
+      keyColumns.addAll(SortKey.listColumns(sortKeys));
+    }
+  }
+
+  private String useKeyColumn(String tableColumn) {
+    String name = rows.resolveColumn(tableColumn);
+    keyColumns.add(name);
+    return name;
+  }
+
+  /** Returns the final graph. Unless {@code isAdaptive}, it has the same stages and batches. */
+  PlannedGraph planLayout(boolean isAdaptive) {
+    boolean isSingle =
+        lastStage.sources().stream()
+            .allMatch(
+                source ->
+                    source.mode() == ReadMode.WHOLE
+                        || (lastBatches.size() <= 1 && !(source instanceof ExchangeSource)));
+    if (!isAdaptive
+        || (isSingle
+            && (partitionKeys.isEmpty()
+                || !sortKeys.isEmpty()
+                || lastStage.estimatedOutputBytes() <= OPEN_FILES_BYTES))) {
+      writeInPlace(lastBatches, new TableSink());
+    } else if (!sortKeys.isEmpty()) {
+      if (lastStage.estimatedOutputBytes()
+          <= Math.min(SINGLE_SORT_BYTES, layout.targetFileSizeBytes() / 4)) {
+        exchangeByHash(List.of(), /* isSorted= */ true);
+      } else {
+        exchangeByRange();
+      }
+    } else {
+      planUnsorted();
+    }
+    return new PlannedGraph(stages, batches);
+  }
+
+  private void planUnsorted() {
+    BatchCombiner combiner = new BatchCombiner(sizing, lastStage, lastBatches);
+    List<BatchDescription> combined = combiner.combineForFileSize(layout.targetFileSizeBytes());
+    if (combiner.isTooSelective(layout.targetFileSizeBytes())
+        || !new PartitionLocality(context, layout, rows).isFollowed(lastStage, combined, stages)) {
+      exchangeByHash(
+          partitionKeys,
+          (layout.mayHaveManyPartitions()
+                  && lastStage.estimatedOutputBytes() > LARGE_EXCHANGE_BYTES)
+              || layout.mayHaveManyOpenColumns());
+    } else {
+      writeInPlace(combined, new TableSink(Arrangement.QUERY_KEYS, layout.targetFileSizeBytes()));
+    }
+  }
+
+  private void writeInPlace(List<BatchDescription> stageBatches, TableSink sink) {
+    boolean needsSort =
+        layout.sortOrder().isSorted()
+            || (!sortKeys.isEmpty() && !partitionKeys.isEmpty())
+            || (layout.mayHaveManyOpenColumns()
+                && !new PartitionLocality(context, layout, rows)
+                    .hasFewPartitionsPerBatch(lastStage, stageBatches));
+    stages.add(
+        needsSort
+            ? changeLastStage(
+                formatResult(rows.formatTable(), listAllKeys()),
+                lastStage.sources(),
+                sink,
+                Reproducibility.NONE)
+            : lastStage.withSink(sink));
+    addLastBatches(stageBatches);
+  }
+
+  private void exchangeByHash(List<SortKey> hashedKeys, boolean isSorted) {
+    List<ExchangeColumn> columns = new ArrayList<>(listExchangeColumns());
+    List<String> keys = List.copyOf(SortKey.listColumns(hashedKeys));
+    String items = formatExchangeItems();
+    if (keys.isEmpty()
+        || context.statement().hasCollation()
+        || !columns.stream().map(ExchangeColumn::name).toList().containsAll(keys)) {
+      columns.add(PARTITION_HASH);
+      items +=
+          keys.isEmpty()
+              ? ", 0"
+              : ", hash(%s) >> %s"
+                  .formatted(String.join(", ", keys), Long.SIZE - PARTITION_HASH_BITS);
+      keys = List.of(PARTITION_HASH.name());
+    }
+    addProducer(
+        changeLastStage(
+            "SELECT " + items + " FROM " + rows.formatTable(),
+            lastStage.sources(),
+            new ExchangeSink(columns, keys),
+            lastStage.reproducibility()));
+    // Batches that divided an underestimated result would each sort only their own rows.
+    addWriter(sortKeys.isEmpty() ? Arrangement.TABLE_PARTITIONS : Arrangement.QUERY_KEYS, isSorted);
+  }
+
+  private void exchangeByRange() {
+    RangeSampler sampler = new RangeSampler(lastStage, lastBatches, stages.size());
+    stages.add(sampler.createSampleStage(rows.pruneColumns(keyColumns), formatSortKey()));
+    batches.add(sampler.selectBatches());
+    stages.add(sampler.createQuantileStage());
+    batches.add(List.of());
+    List<ExchangeColumn> columns = listExchangeColumns();
+    RangePartitioning ranges =
+        new RangePartitioning(formatExchangeKey(), RangeSampler.QUANTILES_SQL);
+    addProducer(
+        changeLastStage(
+            "SELECT " + formatExchangeItems() + " FROM " + rows.formatTable(),
+            Stream.concat(lastStage.sources().stream(), Stream.of(sampler.createQuantileSource()))
+                .toList(),
+            new ExchangeSink(
+                columns,
+                carriesSortKey() ? List.of(RangeSampler.SORT_KEY.name()) : List.copyOf(keyColumns),
+                1,
+                ranges),
+            // The partition of a row with a frequent key depends on the row's position.
+            lastStage.reproducibility() == Reproducibility.SAME_ORDER
+                ? Reproducibility.SAME_ORDER
+                : Reproducibility.NONE));
+    addWriter(Arrangement.SORT_RANGES, /* isSorted= */ true);
+  }
+
+  private void addProducer(StagePlan stage) {
+    stages.add(stage);
+    addLastBatches(new BatchCombiner(sizing, lastStage, lastBatches).combineForExchange());
+  }
+
+  private void addLastBatches(List<BatchDescription> combined) {
+    for (ScanSource scan : lastStage.listScans()) {
+      BatchTiling.checkFiles(
+          scan.viewName(),
+          BatchTiling.streamSplits(scan.viewName(), lastBatches)
+              .flatMap(split -> split.files().stream()),
+          combined);
+    }
+    batches.add(combined);
+  }
+
+  private void addWriter(Arrangement arrangement, boolean isSorted) {
+    List<SortKey> order =
+        carriesSortKey()
+            ? List.of(new SortKey(RangeSampler.SORT_KEY.name(), false, false))
+            : listAllKeys();
+    RowOrder sourceOrder =
+        arrangement == Arrangement.SORT_RANGES
+            ? new RowOrder(formatExchangeKey(), formatTerms(order))
+            : null;
+    boolean hasOrderBy = isSorted && sourceOrder == null;
+    stages.add(
+        new StagePlan(
+            StageKind.OPERATORS,
+            formatResult(ROWS_VIEW, hasOrderBy ? order : List.of()),
+            isSorted ? "sort and write the rows" : "write the rows in full files",
+            List.of(
+                new ExchangeSource(
+                    ROWS_VIEW, stages.size() - 1, ReadMode.PARTITIONED, null, sourceOrder)),
+            new TableSink(arrangement, layout.targetFileSizeBytes()),
+            lastStage.estimatedOutputBytes(),
+            lastStage.estimatedOutputBytes(),
+            Reproducibility.NONE,
+            !hasOrderBy,
+            StageHints.NONE));
+    batches.add(List.of());
+  }
+
+  private StagePlan changeLastStage(
+      String sql, List<StageSource> sources, StageSink sink, Reproducibility reproducibility) {
+    return new StagePlan(
+        lastStage.kind(),
+        sql,
+        lastStage.description(),
+        sources,
+        sink,
+        lastStage.estimatedInputBytes(),
+        lastStage.estimatedOutputBytes(),
+        reproducibility,
+        lastStage.isOrderSensitive(),
+        lastStage.hints());
+  }
+
+  /** The result's columns cannot give an ORDER BY of other expressions, or under a collation. */
+  private boolean carriesSortKey() {
+    return layout.sortOrder().isUnsorted()
+        && !sortKeys.isEmpty()
+        && (context.statement().hasCollation()
+            || !rows.listExchangeColumns().stream()
+                .map(ExchangeColumn::name)
+                .toList()
+                .containsAll(keyColumns));
+  }
+
+  private List<ExchangeColumn> listExchangeColumns() {
+    return Stream.concat(
+            rows.listExchangeColumns().stream(),
+            carriesSortKey() ? Stream.of(RangeSampler.SORT_KEY) : Stream.empty())
+        .toList();
+  }
+
+  private String formatExchangeItems() {
+    return rows.listExchangeColumns().stream()
+            .map(ExchangeColumn::name)
+            .collect(Collectors.joining(", "))
+        + (carriesSortKey() ? ", " + formatSortKey() : "");
+  }
+
+  private String formatExchangeKey() {
+    return carriesSortKey() ? RangeSampler.SORT_KEY.name() : formatSortKey();
+  }
+
+  private static String formatTerms(List<SortKey> order) {
+    return order.stream().map(SortKey::formatTerm).collect(Collectors.joining(", "));
+  }
+
+  private List<SortKey> listAllKeys() {
+    return Stream.concat(partitionKeys.stream(), sortKeys.stream()).toList();
+  }
+
+  /**
+   * Returns a BLOB expression whose bytes order rows by partition, and then by the sort order. The
+   * constant string keeps DuckDB from returning a short key as a BIGINT.
+   */
+  private String formatSortKey() {
+    return listAllKeys().stream()
+        .map(
+            key ->
+                "%s, '%s NULLS %s'"
+                    .formatted(
+                        key.column(),
+                        key.isDescending() ? "DESC" : "ASC",
+                        key.isNullsFirst() ? "FIRST" : "LAST"))
+        .collect(Collectors.joining(", ", "create_sort_key(", ", '', 'ASC NULLS LAST')"));
+  }
+
+  /** Sorts in a subquery, where no name of the result can hide a column. */
+  private String formatResult(String table, List<SortKey> order) {
+    // A sort by partition alone keeps the input's clustering within each partition.
+    String terms = formatTerms(order) + (sortKeys.isEmpty() ? ", row_number() OVER ()" : "");
+    return "SELECT "
+        + rows.formatResultItems()
+        + " FROM "
+        + (order.isEmpty() ? table : "(FROM " + table + " ORDER BY " + terms + ")");
+  }
+}

@@ -1,0 +1,48 @@
+package dev.stagewrite.planner;
+
+import dev.stagewrite.sql.relation.Operator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query stage that feeds an exchange, and has no index yet. Its first consumer may choose its
+ * keys.
+ */
+final class PendingStage {
+  private final Subplan subplan;
+  private final @Nullable Operator unreducedRoot;
+  private List<String> keyColumns;
+  private boolean allowsKeyChoice;
+
+  /** {@code unreducedRoot} is the subplan without its last, optional reduction. */
+  PendingStage(Subplan subplan, List<String> keyColumns, @Nullable Operator unreducedRoot) {
+    this.subplan = subplan;
+    this.keyColumns = keyColumns;
+    this.unreducedRoot = unreducedRoot;
+  }
+
+  Subplan getSubplan() {
+    return subplan;
+  }
+
+  @Nullable Operator getUnreducedRoot() {
+    return unreducedRoot;
+  }
+
+  List<String> getKeyColumns() {
+    return keyColumns;
+  }
+
+  /** Lets one consumer set the keys, which changes the order of the rows. */
+  void allowKeyChoice() {
+    allowsKeyChoice = true;
+  }
+
+  boolean canChooseKeys() {
+    return allowsKeyChoice && keyColumns.isEmpty();
+  }
+
+  void setKeyColumns(List<String> columns) {
+    keyColumns = columns;
+  }
+}

@@ -1,0 +1,80 @@
+package dev.stagewrite.planner;
+
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.plan.ExchangeColumn;
+import dev.stagewrite.sql.relation.ColumnPruner;
+import dev.stagewrite.sql.relation.Operator;
+import dev.stagewrite.sql.relation.Relation;
+import dev.stagewrite.sql.relation.SortKey;
+import dev.stagewrite.sql.relation.SqlPrinter;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a query's last stage, whose columns have names that need no quotes.
+ *
+ * @param sql the user's SQL
+ * @param relation the stage's operators, unless it runs that SQL unchanged
+ */
+record ResultRows(List<Column> columns, String sql, @Nullable Relation relation) {
+  /** Returns the name of the rows' column for a table column. */
+  String resolveColumn(String tableColumn) {
+    return getName(
+        IntStream.range(0, columns.size())
+            .filter(index -> columns.get(index).name().equalsIgnoreCase(tableColumn))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private String getName(int index) {
+    return relation == null ? "result_" + index : relation.columns().get(index);
+  }
+
+  /** Returns the terms of the query's final ORDER BY, which may read further columns. */
+  List<SortKey> getOrder() {
+    return relation == null ? List.of() : relation.order();
+  }
+
+  List<ExchangeColumn> listExchangeColumns() {
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index ->
+                new ExchangeColumn(
+                    getName(index), ExchangeColumn.of(columns.get(index)).typedNull()))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns a select list that gives the columns their names in the result. */
+  String formatResultItems() {
+    return IntStream.range(0, columns.size())
+        .mapToObj(index -> getName(index) + " AS " + Sql.quoteIdentifier(columns.get(index).name()))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Returns a table expression of the rows, without their final ORDER BY. */
+  String formatTable() {
+    return relation == null
+        ? IntStream.range(0, columns.size())
+            .mapToObj(this::getName)
+            .collect(Collectors.joining(", ", "(" + sql + "\n) result_rows(", ")"))
+        : "("
+            + SqlPrinter.formatRelation(
+                new Relation(relation.operator(), relation.listRequiredColumns(), List.of()),
+                relation.listRequiredColumns())
+            + ")";
+  }
+
+  /** Returns rows that may lack the columns outside {@code names}, for {@link #formatTable}. */
+  ResultRows pruneColumns(Collection<String> names) {
+    if (relation == null) {
+      return this;
+    }
+    Operator pruned = ColumnPruner.pruneColumns(relation.operator(), names);
+    return new ResultRows(List.of(), sql, new Relation(pruned, List.copyOf(names), List.of()));
+  }
+}

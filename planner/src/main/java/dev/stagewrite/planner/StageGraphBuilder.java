@@ -1,0 +1,403 @@
+package dev.stagewrite.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.ExchangeColumn;
+import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.JoinOption;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.Reproducibility;
+import dev.stagewrite.plan.ScanSource;
+import dev.stagewrite.plan.SizingSettings;
+import dev.stagewrite.plan.StageHints;
+import dev.stagewrite.plan.StageKind;
+import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.StageSink;
+import dev.stagewrite.plan.StageSource;
+import dev.stagewrite.plan.TableSink;
+import dev.stagewrite.sql.guard.UtcRewriter;
+import dev.stagewrite.sql.relation.Aggregate;
+import dev.stagewrite.sql.relation.Expression;
+import dev.stagewrite.sql.relation.Operator;
+import dev.stagewrite.sql.relation.PlanExporter;
+import dev.stagewrite.sql.relation.Relation;
+import dev.stagewrite.sql.relation.SetOperation;
+import dev.stagewrite.sql.relation.SqlPrinter;
+import dev.stagewrite.sql.relation.UnsupportedPlanException;
+import dev.stagewrite.sql.syntax.OperationType;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.Operation;
+import dev.stagewrite.sql.syntax.SqlNode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the stages that a subplan needs, prints their SQL and lets DuckDB derive their types. */
+final class StageGraphBuilder {
+  /**
+   * DuckDB evaluates a shorter IN list faster as comparisons than as the join that it would choose.
+   */
+  private static final int LONG_IN_LIST_LENGTH = 16;
+
+  private static final Pattern INEXACT_TYPE_PATTERN =
+      Pattern.compile("FLOAT|DOUBLE|INTERVAL|COLLATE|VARIANT");
+
+  private final PlanningContext context;
+  private final SizingSettings sizing;
+  private final List<StagePlan> stages = new ArrayList<>();
+  private final List<List<BatchDescription>> batches = new ArrayList<>();
+  private final Map<PendingStage, Integer> indexes = new HashMap<>();
+  private final Set<PendingStage> partitionedStages = new HashSet<>();
+  private final IdentityHashMap<Subplan, Double> inlinedBroadcastRowCounts =
+      new IdentityHashMap<>();
+
+  /** The stages whose row order reaches an operator that depends on it (rule 13). */
+  private final Set<PendingStage> orderedStages = new HashSet<>();
+
+  private boolean isOrderSensitive;
+
+  StageGraphBuilder(PlanningContext context, SizingSettings sizing) {
+    this.sizing = sizing;
+    this.context = context;
+  }
+
+  /** Returns the graph whose last stage writes {@code result} as {@code expectedColumns}. */
+  PlannedGraph buildGraph(Subplan subplan, Relation result, List<Column> expectedColumns) {
+    Set<PendingStage> producers = new LinkedHashSet<>();
+    collectProducers(subplan, producers);
+    producers.forEach(this::addExchangeStage);
+    String sql =
+        SqlPrinter.formatRelation(
+            result.mapOperator(unused -> subplan.root()),
+            expectedColumns.stream().map(column -> Sql.quoteIdentifier(column.name())).toList());
+    List<Column> columns = context.engine().describeQuery(bindSources(subplan, sql));
+    if (!columns.equals(expectedColumns)) {
+      throw new UnsupportedPlanException(
+          "a plan with the columns " + columns + " in place of " + expectedColumns);
+    }
+    addStage(subplan, sql, new TableSink(), /* isOrderNeeded= */ false, null);
+    return new PlannedGraph(stages, batches);
+  }
+
+  /** A join's build side precedes its probe side, whose stage record depends on it. */
+  private void collectProducers(Subplan subplan, Set<PendingStage> producers) {
+    isOrderSensitive |= subplan.root().streamOperators().anyMatch(Operator::isOrderSensitive);
+    if (Determinism.dependsOnExchangeOrder(subplan)) {
+      markOrdered(subplan);
+    }
+    subplan.joinOptions().forEach(option -> recordExpectedBroadcast(subplan, option));
+    List<Source> sources = new ArrayList<>(subplan.sources());
+    sources.sort(
+        Comparator.comparing(
+            source ->
+                subplan.joinOptions().stream()
+                    .anyMatch(option -> option.probeView().equals(source.viewName()))));
+    for (Source source : sources) {
+      if (source instanceof Source.StageResult result) {
+        if (result.mode() == ReadMode.PARTITIONED || result.mode() == ReadMode.BY_SPLIT) {
+          partitionedStages.add(result.producer());
+        }
+        if (!producers.contains(result.producer())) {
+          collectProducers(result.producer().getSubplan(), producers);
+          producers.add(result.producer());
+        }
+      }
+    }
+  }
+
+  private void markOrdered(Subplan consumer) {
+    for (Source source : consumer.sources()) {
+      if (source instanceof Source.StageResult result && orderedStages.add(result.producer())) {
+        markOrdered(result.producer().getSubplan());
+      }
+    }
+  }
+
+  private void addExchangeStage(PendingStage stage) {
+    Subplan subplan = stage.getSubplan();
+    List<String> names = subplan.root().listColumns();
+    Function<Operator, String> printer =
+        root -> SqlPrinter.formatRelation(new Relation(root, names, List.of()), names);
+    String sql = printer.apply(subplan.root());
+    ExchangeSink sink =
+        new ExchangeSink(
+            describeColumns(bindSources(subplan, sql)),
+            partitionedStages.contains(stage) ? stage.getKeyColumns() : List.of());
+    Operator unreducedRoot = stage.getUnreducedRoot();
+    indexes.put(stage, stages.size());
+    addStage(
+        subplan,
+        sql,
+        sink,
+        orderedStages.contains(stage),
+        unreducedRoot == null || sink.keyColumns().isEmpty() ? null : printer.apply(unreducedRoot));
+  }
+
+  /** Returns {@code sql} over a row of typed NULLs for each source. */
+  private String bindSources(Subplan subplan, String sql) {
+    StringJoiner definitions = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
+    for (Source source : subplan.sources()) {
+      definitions.add(
+          streamColumns(source)
+              .map(
+                  column -> ", " + column.typedNull() + " AS " + Sql.quoteIdentifier(column.name()))
+              .collect(
+                  Collectors.joining(
+                      "", source.viewName() + " AS (SELECT 1 AS " + source.viewName(), ")")));
+    }
+    return definitions + "FROM (" + sql + ")";
+  }
+
+  private Stream<ExchangeColumn> streamColumns(Source source) {
+    return source instanceof Source.InputScan scan
+        ? scan.input().columns().stream()
+            .filter(column -> scan.columns().contains(column.name()))
+            .map(ExchangeColumn::of)
+        : getSink((Source.StageResult) source).columns().stream();
+  }
+
+  private String rewriteForUtc(Subplan subplan, String sql) {
+    return UtcRewriter.rewriteSql(
+        context.engine(),
+        sql,
+        subplan.sources().stream()
+            .flatMap(this::streamColumns)
+            .map(
+                column ->
+                    new Column(
+                        column.name(),
+                        column.typedNull().replaceFirst("^CAST\\(NULL AS (.*)\\)$", "$1")))
+            .toList());
+  }
+
+  private ExchangeSink getSink(Source.StageResult source) {
+    return (ExchangeSink) getStage(source).sink();
+  }
+
+  private StagePlan getStage(Source.StageResult source) {
+    return stages.get(requireNonNull(indexes.get(source.producer())));
+  }
+
+  private List<ExchangeColumn> describeColumns(String sql) {
+    List<Column> columns = context.engine().describeQuery(sql);
+    if (!context.statement().hasCollation()
+        && columns.stream()
+            .noneMatch(column -> column.type().toString().contains("AGGREGATE_STATE"))) {
+      return columns.stream().map(ExchangeColumn::of).toList();
+    }
+    // DESCRIBE omits collations and the functions of aggregate states. An empty result has them.
+    List<SqlExpression> items =
+        context.factory().parseItems(PlanExporter.exportPlan(context.engine(), sql + " LIMIT 0"));
+    List<Expression> typedNulls = items.stream().map(context.factory()::createExpression).toList();
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index -> new ExchangeColumn(columns.get(index).name(), typedNulls.get(index).getSql()))
+        .toList();
+  }
+
+  private void addStage(
+      Subplan subplan,
+      String sql,
+      StageSink sink,
+      boolean isOrderNeeded,
+      @Nullable String unreducedSql) {
+    List<Operator> operators = subplan.root().streamOperators().toList();
+    List<BatchDescription> stageBatches =
+        ScanDivider.listBatches(
+            subplan.sources(),
+            sink instanceof ExchangeSink
+                ? files -> context.divider().splitForExchange(files, chooseRoundCount(subplan))
+                : context.divider()::splitForTable);
+    checkKeyTypes(subplan);
+    Map<String, Set<String>> enumCandidates =
+        stageBatches.size() > 1 ? EnumCandidates.findCandidates(subplan) : Map.of();
+    batches.add(stageBatches);
+    stages.add(
+        new StagePlan(
+            StageKind.OPERATORS,
+            rewriteForUtc(subplan, sql),
+            StageDescriptions.describeStage(subplan),
+            new JoinFilterPlanner(
+                    subplan,
+                    subplan.sources().stream()
+                        .map(source -> toStageSource(source, enumCandidates))
+                        .toList(),
+                    stageBatches.size(),
+                    sizing)
+                .annotateSources(sink),
+            sink,
+            (long) subplan.estimateInputBytes(),
+            (long) subplan.estimateOutputBytes(),
+            findReproducibility(subplan, sink, isOrderNeeded),
+            operators.stream().anyMatch(Operator::isOrderSensitive) || isOrderSensitive,
+            StageHints.of(
+                listDisabledOptimizers(operators),
+                subplan.joinOptions(),
+                unreducedSql == null ? null : rewriteForUtc(subplan, unreducedSql))));
+  }
+
+  private int chooseRoundCount(Subplan subplan) {
+    double groupCount =
+        subplan.root() instanceof Aggregate aggregate
+            ? Math.min(
+                subplan.estimate().countGroups(aggregate.keys()),
+                subplan.estimate().rowCount() / sizing.slotCount())
+            : 0;
+    return BatchSizer.chooseMinimumRoundCount(
+        subplan.estimateInputBytes(),
+        subplan.estimateOutputBytes(),
+        groupCount + countBroadcastRows(subplan),
+        sizing.slotCount());
+  }
+
+  /** Includes the rows of the joins that may take over the batches of {@code subplan}. */
+  private double countBroadcastRows(Subplan subplan) {
+    return inlinedBroadcastRowCounts.getOrDefault(subplan, 0.0)
+        + subplan.sources().stream()
+            .filter(source -> source.mode() == ReadMode.WHOLE)
+            .mapToDouble(source -> source.estimate().rowCount())
+            .sum();
+  }
+
+  private void recordExpectedBroadcast(Subplan join, JoinOption option) {
+    Subplan build = getProducer(join, option.buildView());
+    // A filter may keep far fewer rows than estimated.
+    boolean mayFit =
+        build.estimate().rowCount() < build.estimate().unfilteredRowCount()
+            || build.estimateHashTableBytes() < (double) sizing.broadcastLimitBytes();
+    if (option.canBroadcast() && mayFit) {
+      inlinedBroadcastRowCounts.put(
+          getProducer(join, option.probeView()),
+          build.estimate().rowCount() + countBroadcastRows(join));
+    }
+  }
+
+  private static Subplan getProducer(Subplan consumer, String viewName) {
+    return consumer.sources().stream()
+        .filter(source -> source.viewName().equals(viewName))
+        .map(source -> ((Source.StageResult) source).producer().getSubplan())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Equal values can hash differently if their types differ or vary by row. */
+  private void checkKeyTypes(Subplan subplan) {
+    Map<String, List<String>> typesByView = new HashMap<>();
+    for (Source source : subplan.sources()) {
+      if (source instanceof Source.StageResult result && source.mode() == ReadMode.PARTITIONED) {
+        ExchangeSink sink = getSink(result);
+        List<String> types =
+            sink.keyColumns().stream()
+                .flatMap(key -> sink.columns().stream().filter(column -> column.name().equals(key)))
+                .map(ExchangeColumn::typedNull)
+                .toList();
+        if (types.stream().anyMatch(type -> type.contains("VARIANT"))) {
+          throw new UnsupportedPlanException("a key of type VARIANT");
+        }
+        typesByView.put(source.viewName(), types);
+      }
+    }
+    boolean hasUnion =
+        subplan
+            .root()
+            .streamOperators()
+            .anyMatch(
+                operator ->
+                    operator instanceof SetOperation operation && operation.isConcatenation());
+    if (!hasUnion
+        && !context.statement().hasCollation()
+        && Set.copyOf(typesByView.values()).size() > 1) {
+      throw new UnsupportedPlanException("join keys of different types: " + typesByView.values());
+    }
+  }
+
+  private StageSource toStageSource(Source source, Map<String, Set<String>> enumCandidates) {
+    if (source instanceof Source.InputScan scan) {
+      return new ScanSource(
+          scan.viewName(),
+          scan.input().name(),
+          scan.mode(),
+          scan.columns(),
+          scan.input().filters(),
+          scan.mode() == ReadMode.WHOLE ? scan.input().files() : List.of(),
+          enumCandidates.getOrDefault(scan.viewName(), Set.of()));
+    }
+    return new ExchangeSource(
+        source.viewName(),
+        requireNonNull(indexes.get(((Source.StageResult) source).producer())),
+        source.mode());
+  }
+
+  private Reproducibility findReproducibility(
+      Subplan subplan, StageSink sink, boolean isOrderNeeded) {
+    Operator root = subplan.root();
+    // The replacement of a SAME_ROWS source may have another order.
+    boolean hasStableSourceOrder =
+        subplan.sources().stream()
+            .noneMatch(
+                source ->
+                    source instanceof Source.StageResult result
+                        && getStage(result).reproducibility() == Reproducibility.SAME_ROWS);
+    if (hasStableSourceOrder && Determinism.repeatsOrderOnOneThread(root)) {
+      return Reproducibility.SAME_ORDER;
+    }
+    boolean isExactAggregate =
+        Determinism.isExactAggregate(root)
+            && sink instanceof ExchangeSink exchange
+            && exchange.columns().stream()
+                .noneMatch(
+                    column ->
+                        INEXACT_TYPE_PATTERN
+                            .matcher(column.typedNull().replace("NULL AS VARIANT", ""))
+                            .find());
+    return !isOrderNeeded
+            && Determinism.repeatsRowsOnOneThread(
+                subplan.withRoot(isExactAggregate ? root.listInputs().get(0) : root))
+        ? Reproducibility.SAME_ROWS
+        : Reproducibility.NONE;
+  }
+
+  /** A batch knows only its own part of each input, and would order the joins by that. */
+  private static List<String> listDisabledOptimizers(List<Operator> operators) {
+    boolean hasLongList =
+        operators.stream()
+            .flatMap(operator -> operator.listExpressions().stream())
+            .flatMap(expression -> expression.findTree(SqlNode.class).stream())
+            .flatMap(tree -> tree.findNodes(Operation.class).stream())
+            .anyMatch(
+                node ->
+                    (node.isOperation(OperationType.COMPARE_IN)
+                            || node.isOperation(OperationType.COMPARE_NOT_IN))
+                        && node.operands().size() > LONG_IN_LIST_LENGTH);
+    // A common subplan would be held in memory.
+    // The rewriter turns avg() into a division, whose last digit can differ from that of two
+    // phases.
+    // Compressed keys are no longer dictionary vectors, which an aggregate hashes once for each
+    // entry.
+    return Stream.concat(
+            Stream.of(
+                "join_order",
+                "common_subplan",
+                "aggregate_function_rewriter",
+                "compressed_materialization"),
+            hasLongList ? Stream.empty() : Stream.of("in_clause"))
+        .toList();
+  }
+}

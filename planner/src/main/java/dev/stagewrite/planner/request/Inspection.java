@@ -1,0 +1,56 @@
+package dev.stagewrite.planner.request;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.VersionChecker;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table version that a check, a {@code query} or a verification reads. On a cluster it runs as
+ * a job of that table which is never committed. A request without SQL is a verification.
+ *
+ * @param metadataFile null unless the version is not published
+ * @param version null for the current version of the metadata
+ * @param jobId the job whose result is {@code t}, and whose inputs are visible; null if {@code t}
+ *     is the whole version
+ * @param baseVersion the version that is visible as {@code base} beside a job's result
+ * @param rowLimit the most rows to return
+ */
+public record Inspection(
+    @Nullable Location metadataFile,
+    @Nullable Long version,
+    @Nullable String jobId,
+    long baseVersion,
+    int rowLimit) {
+  /** Refuses a negative limit. */
+  public Inspection {
+    if (rowLimit < 0) {
+      throw StagewriteException.ofInvalidInput(
+          "The row limit must not be negative, but is %d", rowLimit);
+    }
+  }
+
+  /** Returns the inspection of a published version. */
+  public static Inspection ofVersion(long version, int rowLimit) {
+    return new Inspection(null, version, null, 0, rowLimit);
+  }
+
+  /** Returns the inspection of the version that a job would publish. */
+  public static Inspection ofProposal(
+      String jobId, VersionChecker.Proposal proposal, int rowLimit) {
+    return new Inspection(proposal.metadataFile(), null, jobId, proposal.baseVersion(), rowLimit);
+  }
+
+  /** Returns a request with a new job id. */
+  public QueryRequest toRequest(Table table, String sql) {
+    return QueryRequest.of(
+            TableLayout.INSPECTION_JOB_PREFIX + table.getEnvironment().generateUuid(),
+            table.getLocation(),
+            sql,
+            Map.of())
+        .withInspection(this);
+  }
+}

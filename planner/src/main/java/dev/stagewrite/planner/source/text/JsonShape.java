@@ -1,0 +1,251 @@
+package dev.stagewrite.planner.source.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.input.InputFile;
+import dev.stagewrite.input.text.RecordBuffer;
+import dev.stagewrite.input.text.TextFile;
+import dev.stagewrite.input.text.TextOptions;
+import dev.stagewrite.input.text.ValueConversions;
+import dev.stagewrite.input.text.ValueFormat;
+import dev.stagewrite.input.text.ValueSample;
+import dev.stagewrite.input.text.json.JsonLines;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The values that a sample of JSON lines has at one path, from which their type follows. */
+final class JsonShape {
+  /** The limit of a CSV file. */
+  private static final int MAXIMUM_COLUMN_COUNT = 2000;
+
+  /** Objects with more distinct keys use them as data, as a map does, and stay JSON. */
+  private static final int MAXIMUM_FIELD_COUNT = 200;
+
+  /** Deeper values stay JSON, which bounds the size of a type. */
+  private static final int MAXIMUM_DEPTH = 10;
+
+  private static final Pattern ISO_PATTERN =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d.*)?");
+
+  private final int depth;
+  private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+  private final Map<String, JsonShape> fields = new LinkedHashMap<>();
+  private final ValueSample scalars = new ValueSample();
+  private @Nullable JsonShape element;
+
+  private enum Kind {
+    BOOLEAN,
+    NUMBER,
+    STRING,
+    ARRAY,
+    OBJECT,
+
+    /** Anything that only the type JSON can hold. */
+    OTHER
+  }
+
+  private JsonShape(int depth) {
+    this.depth = depth;
+  }
+
+  static TextSchema inferSchema(TextOptions options, TextSampler sampler) {
+    JsonShape rows = new JsonShape(0);
+    for (List<InputFile> parts : sampler.listWindows()) {
+      sampler
+          .readParts(parts, file -> samplePart(sampler, file))
+          .forEach(part -> rows.addShape(part.get()));
+    }
+    options.listDeclaredColumns().forEach(rows::getField);
+    if (rows.kinds.contains(Kind.OTHER) || !rows.hasUsableKeys()) {
+      throw StagewriteException.ofInvalidInput(
+          "The keys %s of JSON input '%s' cannot be columns: expected 1 to %d keys that are not empty and differ in more than case. For files without rows, pass %s",
+          RecordBuffer.abbreviateText(rows.fields.keySet()),
+          options.inputName(),
+          MAXIMUM_COLUMN_COUNT,
+          options.formatTypeArgument("COLUMN", "TYPE"));
+    }
+    List<Column> columns = new ArrayList<>();
+    Map<String, String> ambiguities = new HashMap<>();
+    rows.fields.forEach(
+        (name, shape) -> {
+          SqlType type =
+              options.findType(name).orElseGet(() -> shape.inferType(sampler.isComplete()));
+          columns.add(new Column(name, type));
+          if (options.findType(name).isEmpty() && shape.mixesNumbersAndStrings()) {
+            ambiguities.put(
+                name,
+                "Column '%s' of JSON input '%s' is ambiguous: it has both numbers and strings, which would be compared as text. Declare a numeric type, or keep the original values with %s"
+                    .formatted(
+                        name,
+                        options.inputName(),
+                        options.formatTypeArgument(
+                            name, type.toString().replace(SqlType.NULL.toString(), "JSON"))));
+          }
+        });
+    return new TextSchema(columns, ambiguities, Map.of(), TextSchema.HeaderEvidence.CERTAIN);
+  }
+
+  private boolean mixesNumbersAndStrings() {
+    return (kinds.contains(Kind.NUMBER) && kinds.contains(Kind.STRING))
+        || (kinds.size() == 1
+            && Stream.concat(fields.values().stream(), Stream.ofNullable(element))
+                .anyMatch(JsonShape::mixesNumbersAndStrings));
+  }
+
+  private static JsonShape samplePart(TextSampler sampler, TextFile file) {
+    JsonShape rows = new JsonShape(0);
+    boolean keepsErrorRows = file.getOptions().findErrorColumn().isPresent();
+    LongPredicate isSampled = sampler.createRowFilter(file.getInputFile());
+    try (JsonLines lines = new JsonLines(file)) {
+      while (lines.readLine() && isSampled.test(lines.getOffset())) {
+        // The start of a truncated line must not add a key or a kind of value.
+        if (keepsErrorRows && lines.parseObject(JsonParser::skipChildren) != null) {
+          continue;
+        }
+        String problem = lines.parseObject(rows::addValue);
+        if (problem != null) {
+          throw file.createFailure(lines.getOffset(), problem);
+        }
+      }
+    }
+    return rows;
+  }
+
+  private void addValue(JsonParser parser) throws IOException {
+    if (depth > MAXIMUM_DEPTH || kinds.size() > 1) {
+      kinds.add(Kind.OTHER);
+      parser.skipChildren();
+      return;
+    }
+    switch (parser.currentToken()) {
+      case VALUE_NULL -> {}
+      case VALUE_TRUE, VALUE_FALSE -> kinds.add(Kind.BOOLEAN);
+      case START_OBJECT -> {
+        kinds.add(Kind.OBJECT);
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+          parser.nextToken();
+          getField(key).addValue(parser);
+        }
+      }
+      case START_ARRAY -> {
+        kinds.add(Kind.ARRAY);
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          getElement().addValue(parser);
+        }
+      }
+      default -> {
+        kinds.add(parser.currentToken().isNumeric() ? Kind.NUMBER : Kind.STRING);
+        if (!scalars.isFull()) {
+          byte[] text = parser.getText().getBytes(UTF_8);
+          scalars.addValue(text, 0, text.length, false, 0);
+        }
+      }
+    }
+  }
+
+  private JsonShape getField(String key) {
+    JsonShape field = fields.get(key);
+    if (field == null) {
+      field = new JsonShape(depth + 1);
+      if (fields.size() < (depth == 0 ? MAXIMUM_COLUMN_COUNT : MAXIMUM_FIELD_COUNT)) {
+        fields.put(key, field);
+      } else {
+        kinds.add(Kind.OTHER);
+      }
+    }
+    return field;
+  }
+
+  private JsonShape getElement() {
+    if (element == null) {
+      element = new JsonShape(depth + 1);
+    }
+    return element;
+  }
+
+  private void addShape(JsonShape later) {
+    kinds.addAll(later.kinds);
+    if (!scalars.isFull()) {
+      scalars.addSample(later.scalars);
+    }
+    later.fields.forEach((key, field) -> getField(key).addShape(field));
+    if (later.element != null) {
+      getElement().addShape(later.element);
+    }
+  }
+
+  /** SQL names are not empty, and ignore case. */
+  private boolean hasUsableKeys() {
+    return !fields.isEmpty()
+        && fields.keySet().stream()
+                .filter(key -> !key.isEmpty() && key.indexOf('\0') < 0)
+                .map(SqlTypes::foldName)
+                .distinct()
+                .count()
+            == fields.size();
+  }
+
+  private SqlType inferType(boolean isComplete) {
+    if (kinds.isEmpty()) {
+      return SqlType.NULL;
+    }
+    SqlType json = SqlType.of(SqlType.Kind.JSON);
+    return switch (kinds.size() == 1 ? kinds.iterator().next() : Kind.OTHER) {
+      case BOOLEAN -> SqlType.BOOLEAN;
+      case NUMBER -> inferNumberType(isComplete);
+      case STRING -> inferStringType();
+      case ARRAY -> SqlType.ofList(getElement().inferType(isComplete));
+      case OBJECT ->
+          hasUsableKeys()
+              ? SqlType.ofStruct(
+                  fields.entrySet().stream()
+                      .map(
+                          field ->
+                              new SqlType.Field(
+                                  field.getKey(), field.getValue().inferType(isComplete)))
+                      .toList())
+              : json;
+      case OTHER -> json;
+    };
+  }
+
+  private SqlType inferNumberType(boolean isComplete) {
+    ValueSummary summary = new ValueSummary();
+    scalars
+        .listExamples()
+        .forEach(example -> summary.addValue(ValueFormat.parseStandardValue(example.getText())));
+    SqlType type = summary.inferType(isComplete);
+    return type.equals(SqlType.VARCHAR) && summary.hasOnlyDecimalIntegers()
+        ? SqlType.ofDecimal(Column.MAXIMUM_DECIMAL_PRECISION, 0)
+        : type;
+  }
+
+  /** JSON has no dates, so strings of one ISO 8601 form stand for them. */
+  private SqlType inferStringType() {
+    ValueSummary summary = new ValueSummary();
+    for (ValueSample.Example example : scalars.listExamples()) {
+      String text = example.getText();
+      ValueFormat.Value value =
+          ISO_PATTERN.matcher(text).matches() ? ValueFormat.YMD.parseValue(text, false) : null;
+      summary.addValue(
+          value == null || ValueConversions.hasSubmicrosecondDigits(value) ? null : value);
+    }
+    return summary.isMixed() ? SqlType.VARCHAR : summary.inferType(true);
+  }
+}

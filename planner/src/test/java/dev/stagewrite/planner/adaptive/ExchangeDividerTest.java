@@ -1,0 +1,136 @@
+package dev.stagewrite.planner.adaptive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.exchange.ExchangeSizes;
+import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.ExchangeRange;
+import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.JoinOption;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.Reproducibility;
+import dev.stagewrite.plan.SizingSettings;
+import dev.stagewrite.plan.StageHints;
+import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.StageSource;
+import dev.stagewrite.plan.TableSink;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ExchangeDividerTest {
+  private static final List<StageSource> SOURCES =
+      List.of(
+          new ExchangeSource("probe", 0, ReadMode.PARTITIONED),
+          new ExchangeSource("build", 1, ReadMode.PARTITIONED),
+          new ExchangeSource("other", 2, ReadMode.SPLIT));
+
+  @Test
+  void everyProbeRowIsInOneBatchThatHasAllBuildRowsOfItsKey() {
+    StagePlan stage =
+        new StagePlan(
+            "",
+            "",
+            SOURCES,
+            new TableSink(),
+            0,
+            0,
+            Reproducibility.NONE,
+            false,
+            StageHints.of(List.of(), List.of(new JoinOption("probe", "build", true, false)), null));
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      List<ExchangeSizes> sizes = Stream.generate(() -> drawSizes(random)).limit(3).toList();
+      List<BatchDescription> batches =
+          ExchangeDivider.divideSources(
+              new ExchangeSizer(new SizingSettings(1 + random.nextInt(30), null, 0)),
+              stage,
+              0,
+              source -> sizes.get(source.producerStage()));
+      for (int row = 0; row < 30; row++) {
+        double hash = random.nextDouble();
+        List<BatchDescription> readers =
+            findReaders(
+                batches, "probe", random.nextInt(sizes.get(0).producerBytes().length), hash);
+        assertThat(readers).as("seed %d", seed).hasSize(1);
+        assertThat(
+                findReaders(
+                    readers, "build", random.nextInt(sizes.get(1).producerBytes().length), hash))
+            .as("seed %d", seed)
+            .hasSize(1);
+        assertThat(
+                findReaders(
+                    batches, "other", random.nextInt(sizes.get(2).producerBytes().length), hash))
+            .as("seed %d", seed)
+            .hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void stageOfTwoRoundsEndsWithSmallBatches() {
+    StagePlan stage =
+        new StagePlan(
+            "",
+            "",
+            SOURCES.subList(0, 1),
+            new TableSink(TableSink.Arrangement.QUERY_KEYS, 128 << 20),
+            0,
+            0,
+            Reproducibility.NONE,
+            false,
+            StageHints.NONE);
+    long[] evenBytes = LongStream.generate(() -> 8_000_000).limit(128).toArray();
+
+    List<BatchDescription> batches =
+        ExchangeDivider.divideSources(
+            new ExchangeSizer(new SizingSettings(8, null, 0)),
+            stage,
+            0,
+            source -> new ExchangeSizes(evenBytes, evenBytes, 0, 0, range -> evenBytes));
+
+    assertThat(batches).hasSize(8 + 32);
+    assertThat(batches.subList(0, 8)).allMatch(batch -> batch.sumSizeBytes() == 64_000_000);
+    assertThat(batches.subList(8, 40)).allMatch(batch -> batch.sumSizeBytes() == 16_000_000);
+  }
+
+  @Test
+  void batchesGrowSoThatReadsStayLarge() {
+    ExchangeSizer sizer = new ExchangeSizer(new SizingSettings(4800, null, 0));
+
+    assertThat(sizer.choosePartitionCount(20_000_000_000_000L, 0, 9600)).isEqualTo(9600);
+    assertThat(sizer.chooseBatchCount(40_000_000_000L, 0, 2500)).isEqualTo(250);
+    assertThat(sizer.chooseBatchCount(100_000, 0, 8)).isEqualTo(1);
+  }
+
+  private static List<BatchDescription> findReaders(
+      List<BatchDescription> batches, String viewName, int producer, double hash) {
+    return batches.stream()
+        .filter(
+            batch -> {
+              ExchangeRange range = batch.ranges().get(viewName);
+              return range != null
+                  && range.firstProducer() <= producer
+                  && producer < range.endProducer()
+                  && range.firstPart() <= hash * range.partCount()
+                  && hash * range.partCount() < range.endPart();
+            })
+        .toList();
+  }
+
+  private static ExchangeSizes drawSizes(Random random) {
+    int producerCount = 1 + random.nextInt(20);
+    return new ExchangeSizes(
+        drawSkewedBytes(random, producerCount),
+        drawSkewedBytes(random, 1 + random.nextInt(70)),
+        0,
+        0,
+        range -> drawSkewedBytes(random, producerCount));
+  }
+
+  private static long[] drawSkewedBytes(Random random, int count) {
+    return random.longs(count, 0, 1L << 30).map(bytes -> bytes >> random.nextInt(40)).toArray();
+  }
+}

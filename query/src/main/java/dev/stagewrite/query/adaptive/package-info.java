@@ -1,5 +1,0 @@
-/** Decides the batches of query stages from estimated or measured sizes. It needs no engine. */
-@NullMarked
-package dev.stagewrite.query.adaptive;
-
-import org.jspecify.annotations.NullMarked;

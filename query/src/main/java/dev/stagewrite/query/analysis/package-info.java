@@ -1,5 +1,0 @@
-/** Parses and binds a query, and refuses SQL that reads anything but its inputs. */
-@NullMarked
-package dev.stagewrite.query.analysis;
-
-import org.jspecify.annotations.NullMarked;

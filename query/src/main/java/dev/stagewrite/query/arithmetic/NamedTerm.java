@@ -1,4 +1,0 @@
-package dev.stagewrite.query.arithmetic;
-
-/** A column of a select list. */
-record NamedTerm(String name, Term term) {}

@@ -1,5 +1,0 @@
-/** The rewrite rules that keep arithmetic on integers and decimals exact. See docs/money.md. */
-@NullMarked
-package dev.stagewrite.query.arithmetic;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Encodes DuckDB's vectors as Parquet files with Iceberg's statistics and partition values. */
-@NullMarked
-package dev.stagewrite.query.encoder;
-
-import org.jspecify.annotations.NullMarked;

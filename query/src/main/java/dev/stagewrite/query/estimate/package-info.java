@@ -1,5 +1,0 @@
-/** Estimates of row counts and sizes. They choose among plans that are all right. */
-@NullMarked
-package dev.stagewrite.query.estimate;
-
-import org.jspecify.annotations.NullMarked;

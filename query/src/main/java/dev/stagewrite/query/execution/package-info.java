@@ -1,5 +1,0 @@
-/** Executes the batches of a query job. */
-@NullMarked
-package dev.stagewrite.query.execution;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The SQL functions that compute with exact fractions at run time. Every engine has them. */
-@NullMarked
-package dev.stagewrite.query.fraction;
-
-import org.jspecify.annotations.NullMarked;

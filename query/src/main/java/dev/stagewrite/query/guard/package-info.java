@@ -1,8 +1,0 @@
-/**
- * Avoids the known wrong results of the embedded DuckDB version. Each guard has a case in {@code
- * EngineGuardsTest} that fails once DuckDB no longer needs it. See docs/engine.md.
- */
-@NullMarked
-package dev.stagewrite.query.guard;
-
-import org.jspecify.annotations.NullMarked;

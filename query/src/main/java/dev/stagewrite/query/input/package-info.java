@@ -1,5 +1,0 @@
-/** The stored description of a pinned input, and its division into batches. */
-@NullMarked
-package dev.stagewrite.query.input;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Keeps the implicit order of rows where docs/queries.md defines it, and finds what a query leaves
- * undetermined.
- */
-@NullMarked
-package dev.stagewrite.query.order;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Reads Parquet footers, and copies column chunks into private files without decoding them. */
-@NullMarked
-package dev.stagewrite.query.parquet;
-
-import org.jspecify.annotations.NullMarked;

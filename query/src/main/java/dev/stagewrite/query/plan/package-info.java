@@ -1,5 +1,0 @@
-/** The stored records of a query job: its stages, their sources and sinks, and its batches. */
-@NullMarked
-package dev.stagewrite.query.plan;
-
-import org.jspecify.annotations.NullMarked;

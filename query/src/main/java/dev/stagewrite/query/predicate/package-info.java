@@ -1,5 +1,0 @@
-/** The conditions by which files, row groups and rows of an input are skipped. */
-@NullMarked
-package dev.stagewrite.query.predicate;
-
-import org.jspecify.annotations.NullMarked;

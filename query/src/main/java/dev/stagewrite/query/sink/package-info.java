@@ -1,5 +1,0 @@
-/** Turns a query's result into Iceberg data files. */
-@NullMarked
-package dev.stagewrite.query.sink;
-
-import org.jspecify.annotations.NullMarked;

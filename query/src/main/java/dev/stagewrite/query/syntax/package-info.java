@@ -1,5 +1,0 @@
-/** Immutable syntax trees of SELECT statements, which DuckDB parses and prints. */
-@NullMarked
-package dev.stagewrite.query.syntax;
-
-import org.jspecify.annotations.NullMarked;

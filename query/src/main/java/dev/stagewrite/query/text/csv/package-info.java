@@ -1,5 +1,0 @@
-/** Finds the dialect, the header and the rows of a CSV file, and checks every row. */
-@NullMarked
-package dev.stagewrite.query.text.csv;
-
-import org.jspecify.annotations.NullMarked;

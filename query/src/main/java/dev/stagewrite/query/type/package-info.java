@@ -1,5 +1,0 @@
-/** SQL types, and their mapping to and from Iceberg types. */
-@NullMarked
-package dev.stagewrite.query.type;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,168 @@
+package dev.stagewrite.exchange;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.job.Attempt;
+import dev.stagewrite.core.job.FileMetrics;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.StageDefinition;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.InMemoryObjectStore;
+import dev.stagewrite.executor.GraphFixture;
+import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.ExchangeColumn;
+import dev.stagewrite.plan.ExchangeRange;
+import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.JobStages;
+import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.Reproducibility;
+import dev.stagewrite.plan.SizingSettings;
+import dev.stagewrite.plan.StageHints;
+import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.StageSink;
+import dev.stagewrite.plan.StageSource;
+import dev.stagewrite.plan.TableSink;
+import dev.stagewrite.planner.adaptive.StageGraph;
+import dev.stagewrite.planner.adaptive.StageResolver;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stages records without data, to check the index and the stage record of a large exchange. */
+class ExchangeIndexTest {
+  /** The system property lets the test run with the 9,600 producers of an exchange of 20 TB. */
+  private static final int PRODUCER_COUNT = Integer.getInteger("stagewrite.producer-count", 300);
+
+  private static final int PARTITION_COUNT = 4800;
+  private static final long SEGMENT_BYTES = 20_000_000_000_000L / PRODUCER_COUNT / PARTITION_COUNT;
+
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final Queue<Location> readLocations = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void consumerOf20TerabytesReadsOnlyItsRowsOfTheIndex() {
+    Job job = openJob();
+    StageResolver resolver = new StageResolver(job);
+    Parallelism.ofThreads(4)
+        .forEachIndex(PRODUCER_COUNT, index -> resolver.addFragment(stageProducer(job, index)));
+    assertThat(resolver.resolveStage(1)).isEqualTo(PARTITION_COUNT);
+    JobStages stages = new JobStages(job);
+    ExchangeRange range =
+        requireNonNull(stages.readBatch(PRODUCER_COUNT + 77, null).ranges().get("x"));
+    // A consumer that read the first row would rebuild the index from the records.
+    Location table = job.getStageLayout(0).getExchangeIndex("table-0");
+    byte[] content = store.readObject(table).clone();
+    content[5] ^= 1;
+    store.putObject(table, Payload.of(content), WriteCondition.NONE);
+    readLocations.clear();
+    ExchangeIndex index = new ExchangeIndex(stages);
+
+    assertSegments(index.findSegments(0, ReadMode.PARTITIONED, range), 77);
+    assertThat(readLocations).hasSize(2 * ((PRODUCER_COUNT + 255) / 256));
+    assertSegments(
+        index.findSegments(
+            0,
+            ReadMode.PARTITIONED,
+            new ExchangeRange(0, PRODUCER_COUNT, 0, 1, PARTITION_COUNT, 0)),
+        0);
+  }
+
+  @Test
+  void refusesAWholeSourceAboveTheLimitBeforeReadingIt(@TempDir Path directory) {
+    Job job = openJob();
+    stageProducer(job, 0);
+    ExchangeFetcher fetcher =
+        new ExchangeFetcher(job, new ExchangeIndex(new JobStages(job), 1, 0), directory);
+
+    assertThatThrownBy(
+            () ->
+                fetcher.fetchRange(
+                    new ExchangeSource("x", 0, ReadMode.WHOLE), ExchangeRange.ofAll(1), () -> {}))
+        .hasMessageContaining("the limit is");
+  }
+
+  private static void assertSegments(List<ObjectRange> objects, int partition) {
+    assertThat(objects).extracting(ObjectRange::batchIndex).hasSize(PRODUCER_COUNT).isSorted();
+    assertThat(objects)
+        .allSatisfy(
+            object ->
+                assertThat(object.segments())
+                    .containsExactly(createSegment(object.batchIndex(), partition)));
+  }
+
+  private static Segment createSegment(int batchIndex, int partition) {
+    return new Segment(
+        partition, partition * SEGMENT_BYTES, SEGMENT_BYTES, 1000, -batchIndex * partition);
+  }
+
+  private static Fragment stageProducer(Job job, int batchIndex) {
+    Attempt attempt = job.startAttempt(batchIndex);
+    attempt.writeFile(Payload.of(new byte[1]), FileMetrics.ofRowCount(1));
+    List<Segment> segments =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(partition -> createSegment(batchIndex, partition))
+            .toList();
+    return attempt
+        .stageFragment(
+            Json.MAPPER.valueToTree(ExchangeOutput.of(PARTITION_COUNT, 0, 0, false, segments)))
+        .orElseThrow();
+  }
+
+  private Job openJob() {
+    ObjectStore recordingStore =
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            readLocations.add(location);
+            return request.apply(store);
+          }
+        };
+    ExchangeSink sink =
+        new ExchangeSink(List.of(new ExchangeColumn("k", "NULL::INT")), List.of("k"))
+            .withPartitionCount(PARTITION_COUNT);
+    QueryPlan plan =
+        GraphFixture.createPlan(
+            List.of(),
+            List.of(
+                createStage(List.of(), sink),
+                createStage(
+                    List.of(new ExchangeSource("x", 0, ReadMode.PARTITIONED)), new TableSink())),
+            new SizingSettings(PARTITION_COUNT, null, 0));
+    return GraphFixture.openJob(
+        Table.at(Environment.of(recordingStore), Location.parse("s3://warehouse/table")),
+        new Schema(Types.NestedField.optional(1, "k", Types.IntegerType.get())),
+        new StageGraph(
+            plan,
+            List.of(
+                StageDefinition.ofFixed(
+                    Collections.nCopies(PRODUCER_COUNT, BatchDescription.EMPTY), List.of(), false),
+                StageDefinition.ofAdaptive(List.of(), PARTITION_COUNT, List.of(0), true))));
+  }
+
+  private static StagePlan createStage(List<StageSource> sources, StageSink sink) {
+    return new StagePlan(
+        "FROM x", "", sources, sink, 0, 0, Reproducibility.NONE, false, StageHints.NONE);
+  }
+}

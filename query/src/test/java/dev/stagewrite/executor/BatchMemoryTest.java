@@ -1,0 +1,116 @@
+package dev.stagewrite.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.EngineSettings;
+import dev.stagewrite.engine.MemoryPool;
+import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.Reproducibility;
+import dev.stagewrite.plan.SizingSettings;
+import dev.stagewrite.plan.StageHints;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs batches that exceed the memory of their slot, or can use several. */
+class BatchMemoryTest {
+  private static final long SLOT_BYTES = 64L << 20;
+
+  @TempDir private Path directory;
+  private GraphFixture fixture;
+
+  @BeforeEach
+  void createFixture() {
+    fixture = new GraphFixture(directory);
+  }
+
+  /**
+   * Runs {@code sql} as one batch over the rows of {@code rowsSql}, and returns the settings of its
+   * engines.
+   */
+  private List<EngineSettings> runStage(String rowsSql, String sql, ReadMode mode, long slotBytes) {
+    int rows = fixture.addStage(rowsSql, List.of("k"));
+    int result =
+        fixture.addStage(
+            sql,
+            List.of(),
+            Reproducibility.SAME_ROWS,
+            StageHints.NONE,
+            new ExchangeSource("x", rows, mode));
+    Job job = fixture.openJob(new SizingSettings(1, Long.MAX_VALUE, 0), true);
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      JobRunner.runBatches(runner, List.of(0));
+    }
+    List<EngineSettings> usedSettings = new ArrayList<>();
+    try (BatchRunner runner =
+        new BatchRunner(
+            job,
+            EngineSettings.of(directory, 1).withMemoryLimitBytes(slotBytes),
+            new EngineCache(
+                0,
+                settings -> {
+                  usedSettings.add(settings);
+                  return new Engine(settings);
+                }),
+            new MemoryPool(8))) {
+      JobRunner.runBatches(runner, JobRunner.resolveBatches(job, result));
+    }
+    new Committer(job).commitJob();
+    fixture.assertExpectedRows();
+    return usedSettings;
+  }
+
+  @Test
+  void dividesAPartitionOfManyKeys() {
+    assertThat(
+            runStage(
+                "SELECT range % 1000 AS k, repeat(md5(range::VARCHAR), 40) AS v FROM range(40000)",
+                "SELECT k, list(v ORDER BY v)[7] AS v, median(v) AS m FROM x GROUP BY k",
+                ReadMode.PARTITIONED,
+                SLOT_BYTES))
+        .extracting(EngineSettings::memoryLimitBytes)
+        .containsExactly(SLOT_BYTES, SLOT_BYTES);
+  }
+
+  @Test
+  void givesAHotKeyTheMemoryOfIdleSlots() {
+    assertThat(
+            runStage(
+                "SELECT 1 AS k, repeat(range::VARCHAR, 30) AS v FROM range(400000)",
+                "SELECT k, list(v ORDER BY v)[1234] AS v, median(len(v)) AS m FROM x GROUP BY k",
+                ReadMode.PARTITIONED,
+                SLOT_BYTES))
+        .extracting(EngineSettings::memoryLimitBytes)
+        .endsWith(8 * SLOT_BYTES);
+  }
+
+  @Test
+  void readsStringsOf10MegabytesOneAtATime() {
+    assertThat(
+            runStage(
+                "SELECT range AS k, repeat(md5(range::VARCHAR), 320000) AS v FROM range(12)",
+                "SELECT k, md5(v) AS v FROM x",
+                ReadMode.PARTITIONED,
+                SLOT_BYTES))
+        .hasSize(1);
+  }
+
+  @Test
+  void largeStageOfOneBatchUsesIdleCores() {
+    assertThat(
+            runStage(
+                "SELECT range AS k FROM range(2000000)",
+                "SELECT count(DISTINCT k) AS n, median(k) AS m FROM x",
+                ReadMode.WHOLE,
+                1L << 30))
+        .extracting(EngineSettings::threadCount)
+        .containsExactly(4);
+  }
+}

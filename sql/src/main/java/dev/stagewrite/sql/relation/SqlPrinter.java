@@ -1,0 +1,216 @@
+package dev.stagewrite.sql.relation;
+
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Prints operators as one SELECT statement. */
+public final class SqlPrinter {
+  static final String MARKER_NAME = "__mark_join_marker";
+
+  private SqlPrinter() {}
+
+  /** Returns a query of the relation's rows in its order, with the column names {@code names}. */
+  public static String formatRelation(Relation relation, List<String> names) {
+    return formatSelect(
+            IntStream.range(0, names.size())
+                .mapToObj(index -> formatItem(relation.columns().get(index), names.get(index))),
+            relation.operator())
+        + formatOrder(relation.order());
+  }
+
+  private static String formatQuery(Operator operator) {
+    Stream<String> columns = operator.listColumns().stream();
+    if (operator instanceof Scan scan) {
+      return formatItems(
+              scan.sourceColumns().entrySet().stream()
+                  .map(entry -> formatItem(Sql.quoteIdentifier(entry.getValue()), entry.getKey())))
+          + " FROM "
+          + scan.sourceName();
+    }
+    if (operator instanceof Project project) {
+      return formatSelect(listItems(project.keptColumns(), project.items()), project.input());
+    }
+    if (operator instanceof Aggregate aggregate) {
+      Map<String, Expression> calls = new LinkedHashMap<>();
+      aggregate.calls().forEach((name, call) -> calls.put(name, call.toExpression()));
+      return formatSelect(
+              listItems(aggregate.keys(), calls),
+              Sort.sortRows(aggregate.input(), aggregate.inputOrder()))
+          + " GROUP BY "
+          + (aggregate.keys().isEmpty() ? "()" : String.join(", ", aggregate.keys()));
+    }
+    if (operator instanceof Window window) {
+      return formatSelect(
+          listItems(window.input().listColumns(), window.calls()),
+          Sort.sortRows(window.input(), window.inputOrder()));
+    }
+    if (operator instanceof Distinct distinct) {
+      return "SELECT DISTINCT ON (%s) %s FROM %s%s"
+          .formatted(
+              String.join(", ", distinct.keys()), String.join(", ", distinct.listColumns()),
+              formatFrom(distinct.input(), true), formatOrder(distinct.order()));
+    }
+    if (operator instanceof Sort sort) {
+      return formatSelect(columns, sort.input())
+          + formatOrder(sort.order())
+          + (sort.limit() == null ? "" : " LIMIT " + sort.limit())
+          + (sort.offset() == 0 ? "" : " OFFSET " + sort.offset());
+    }
+    if (operator instanceof Join join) {
+      return formatItems(
+              columns.map(
+                  name -> formatItem(name.equals(join.markerColumn()) ? MARKER_NAME : name, name)))
+          + " FROM "
+          + formatJoin(join);
+    }
+    if (operator instanceof SetOperation operation) {
+      return operation.branches().stream()
+          .map(branch -> "(" + formatRelation(branch, operation.columns()) + ")")
+          .collect(Collectors.joining(" " + operation.keyword() + " "));
+    }
+    if (operator instanceof With with) {
+      return formatWith(
+              with.definitions(), definition -> "MATERIALIZED (" + formatQuery(definition) + ")")
+          + formatSelect(columns, with.body());
+    }
+    if (operator instanceof OpaqueQuery opaque) {
+      return formatWith(
+              opaque.tables(),
+              table ->
+                  "("
+                      + formatRelation(table, OpaqueQuery.listTableColumns(table.columns().size()))
+                      + ")")
+          + "SELECT * FROM "
+          + formatSubquery(opaque.query(), opaque.columns());
+    }
+    return formatSelect(columns, operator);
+  }
+
+  private static String formatSelect(Stream<String> items, Operator input) {
+    return formatItems(items) + " FROM " + formatFrom(input, true);
+  }
+
+  /** Returns a FROM clause that has at least the columns of {@code operator}. */
+  private static String formatFrom(Operator operator, boolean allowsWhere) {
+    if (operator instanceof Project project && project.items().isEmpty()) {
+      return formatFrom(project.input(), allowsWhere);
+    }
+    if (operator instanceof Filter filter && allowsWhere) {
+      return formatFrom(filter.input(), false)
+          + " WHERE "
+          + formatConjunction(filter.conditions().stream().map(Expression::getSql));
+    }
+    if (operator instanceof Lateral lateral) {
+      return "("
+          + formatQuery(lateral.input())
+          + "), LATERAL "
+          + formatSubquery(lateral.query(), lateral.queryColumns());
+    }
+    return operator instanceof Join join && join.markerColumn() == null
+        ? formatJoin(join)
+        : "(" + formatQuery(operator) + ")";
+  }
+
+  private static String formatJoin(Join join) {
+    String condition =
+        formatConjunction(
+            Stream.concat(
+                join.keys().stream()
+                    .map(
+                        key -> key.leftColumn() + " " + key.comparison() + " " + key.rightColumn()),
+                join.conditions().stream().map(Expression::getSql)));
+    String left = "(" + formatQuery(join.left()) + ")";
+    String right = "(" + formatQuery(join.right()) + ")";
+    if (isRangeFilterWithResidual(join)) {
+      // The optimizer would turn "_matched IS NULL" into an anti-join again.
+      return (join.type() == JoinType.SEMI
+              ? "(SELECT DISTINCT ON (_row) %s FROM (SELECT *, row_number() OVER () AS _row FROM %s) JOIN %s ON %s)"
+              : "(SELECT %s FROM %s LEFT JOIN (SELECT *, 1 AS _matched FROM %s) ON %s WHERE coalesce(_matched, 0) = 0)")
+          .formatted(String.join(", ", join.left().listColumns()), left, right, condition);
+    }
+    if (condition.isEmpty() && join.type() == JoinType.INNER) {
+      return left + " CROSS JOIN " + right;
+    }
+    return left
+        + (join.isAsOf()
+            ? " ASOF " + join.type() + " JOIN "
+            : " JOIN BY (TYPE " + join.type() + ") ")
+        + right
+        + " ON "
+        + (condition.isEmpty() ? "true" : condition);
+  }
+
+  /**
+   * DuckDB's range join is wrong for these, but right for the inner or left join that finds the
+   * matches.
+   */
+  private static boolean isRangeFilterWithResidual(Join join) {
+    List<Comparison> comparisons =
+        join.conditions().stream()
+            .flatMap(condition -> condition.findTree(Comparison.class).stream())
+            .toList();
+    return (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI)
+        && join.keys().isEmpty()
+        && join.conditions().size() > 2
+        && comparisons.stream()
+                .map(Comparison::type)
+                .filter(QueryTranslator.INEQUALITIES::containsKey)
+                .count()
+            >= 2
+        && comparisons.stream()
+                .filter(
+                    term ->
+                        term.left() instanceof ColumnReference
+                            && term.right() instanceof ColumnReference)
+                .count()
+            < join.conditions().size();
+  }
+
+  private static <T> String formatWith(Map<String, T> definitions, Function<T, String> formatter) {
+    return definitions.isEmpty()
+        ? ""
+        : definitions.entrySet().stream()
+            .map(entry -> entry.getKey() + " AS " + formatter.apply(entry.getValue()))
+            .collect(Collectors.joining(", ", "WITH ", " "));
+  }
+
+  private static String formatSubquery(Expression query, List<String> columns) {
+    return "(" + query.getSql() + ") AS _t(" + String.join(", ", columns) + ")";
+  }
+
+  private static String formatConjunction(Stream<String> conditions) {
+    return conditions.collect(Collectors.joining(" AND "));
+  }
+
+  private static Stream<String> listItems(List<String> columns, Map<String, Expression> items) {
+    return Stream.concat(
+        columns.stream(),
+        items.entrySet().stream().map(item -> formatItem(item.getValue().getSql(), item.getKey())));
+  }
+
+  private static String formatItem(String sql, String name) {
+    return sql.equals(name) ? name : sql + " AS " + name;
+  }
+
+  /** SQL has no relation without columns. */
+  private static String formatItems(Stream<String> items) {
+    String text = items.collect(Collectors.joining(", "));
+    return "SELECT " + (text.isEmpty() ? "true AS _unused" : text);
+  }
+
+  private static String formatOrder(List<SortKey> order) {
+    return order.isEmpty()
+        ? ""
+        : order.stream()
+            .map(SortKey::formatTerm)
+            .collect(Collectors.joining(", ", " ORDER BY ", ""));
+  }
+}

@@ -1,0 +1,13 @@
+package dev.stagewrite.sql.syntax;
+
+/** The comparison operators, by DuckDB's names. */
+public enum ComparisonType {
+  COMPARE_EQUAL,
+  COMPARE_NOTEQUAL,
+  COMPARE_LESSTHAN,
+  COMPARE_GREATERTHAN,
+  COMPARE_LESSTHANOREQUALTO,
+  COMPARE_GREATERTHANOREQUALTO,
+  COMPARE_DISTINCT_FROM,
+  COMPARE_NOT_DISTINCT_FROM
+}

@@ -1,0 +1,5 @@
+/** Immutable syntax trees of SELECT statements, which DuckDB parses and prints. */
+@NullMarked
+package dev.stagewrite.sql.syntax;
+
+import org.jspecify.annotations.NullMarked;
