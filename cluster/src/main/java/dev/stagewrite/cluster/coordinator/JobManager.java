@@ -34,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the jobs of one coordinator term, or of one in-process run. Thread-safe. */
 final class JobManager implements JobService {
@@ -163,15 +164,19 @@ final class JobManager implements JobService {
   public JobProgress submitJob(JobSubmission submission) {
     SubmissionKey key = submission.toSubmissionKey();
     ManagedJob existing = jobs.get(submission.toKey());
+    boolean mayAttach =
+        existing != null && existing.getState().isActive() && submissions.findJob(key).isEmpty();
     // A job that is being opened lists or compares its inputs itself.
     if (existing != null
-        && existing.getState().isActive()
+        && mayAttach
         && existing.getState() != LifecycleState.OPENING
-        && submissions.findJob(key).isEmpty()
         && !attachmentChecker.awaitComparison(submission, POLL_TIMEOUT)) {
       return JobProgress.ofEmpty(submission.toKey(), JobProgress.Phase.PLANNING, null);
     }
-    ManagedJob job = findOrStartJob(submission);
+    // Read after the comparison, which skips a job that has ended.
+    boolean hasEndedInStore =
+        mayAttach && !submission.shouldRestart() && outcomes.hasEnded(submission.toKey());
+    ManagedJob job = findOrStartJob(submission, hasEndedInStore ? existing : null);
     if (submissions.findJob(key).isEmpty()) {
       // It waits for a job that is being loaded. The next poll makes the client resend it.
       job.awaitProgress(POLL_TIMEOUT);
@@ -180,7 +185,11 @@ final class JobManager implements JobService {
     return awaitOwnOutcome(job);
   }
 
-  private ManagedJob findOrStartJob(JobSubmission submission) {
+  /**
+   * Never attaches to {@code staleJob}, which another process has ended in the store. That job
+   * notices its end by itself, and answers its own clients.
+   */
+  private ManagedJob findOrStartJob(JobSubmission submission, @Nullable ManagedJob staleJob) {
     JobEntry entry = JobEntry.of(submission, context.environment().clock().millis());
     SubmissionKey key = submission.toSubmissionKey();
     int slotCount = countSlots();
@@ -191,7 +200,10 @@ final class JobManager implements JobService {
         return resent;
       }
       ManagedJob existing = jobs.get(entry.key());
-      ManagedJob replaced = existing != null && existing.getState().isActive() ? existing : null;
+      ManagedJob replaced =
+          existing != null && existing.getState().isActive() && !existing.equals(staleJob)
+              ? existing
+              : null;
       if (replaced == null) {
         checkRunningJobLimit(entry.key());
       } else if (shouldAttach(replaced, entry, submission.shouldRestart())) {

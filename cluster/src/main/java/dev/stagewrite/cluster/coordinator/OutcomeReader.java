@@ -151,6 +151,14 @@ record OutcomeReader(Environment environment) {
         && (failure == null || failure.code() != ErrorCode.JOB_ABORTED);
   }
 
+  /** Returns whether the stored job is committed or aborted. */
+  boolean hasEnded(JobKey key) {
+    return findState(key).isPresent()
+        && new JobInspector(Table.at(environment, key.table()))
+            .findOutcome(key.jobId())
+            .isPresent();
+  }
+
   Optional<JobState> findState(JobKey key) {
     return new JobStateMachine(Table.at(environment, key.table()), key.jobId())
         .findState()

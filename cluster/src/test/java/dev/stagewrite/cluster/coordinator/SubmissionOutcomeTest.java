@@ -151,6 +151,37 @@ class SubmissionOutcomeTest {
     assertThat(firstClient.join().rowCount()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void doesNotAttachToJobThatAnotherProcessCommitted(boolean isInputReplaced) throws IOException {
+    Coordinator coordinator = startCoordinator();
+    JobSubmission submission = JobSubmission.of(createRequest());
+    CompletableFuture<JobProgress> firstClient = startClient(submission);
+    waitUntilRunning(coordinator, submission);
+    // Blocks the periodic read through which the coordinator notices the commit.
+    RequestGate pause =
+        new RequestGate(
+            Operation.GET, cluster.getTable("result").getLayout().getJobState("job").uri());
+    pause.reached.join();
+    try (InProcessCluster local =
+        new InProcessCluster(cluster.getEnvironment(), cluster.createWorkerSettings(1))) {
+      local.runJob(submission, progress -> {});
+    }
+    if (isInputReplaced) {
+      Files.writeString(directory.resolve("events/first.csv"), "id\n22\n");
+    }
+
+    CompletableFuture<JobProgress> repetition = startClient(submission);
+    pause.opened.complete(null);
+
+    if (isInputReplaced) {
+      assertThatThrownBy(repetition::join).hasMessageContaining("first.csv");
+    } else {
+      assertThat(repetition.join().isAlreadyCommitted()).isTrue();
+    }
+    assertThat(firstClient.join().rowCount()).isEqualTo(1);
+  }
+
   @Test
   void resendsRestartThatFailoverLost() throws IOException {
     Coordinator first = startCoordinator();
