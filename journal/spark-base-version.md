@@ -20,7 +20,8 @@ parent link, so the predecessor comes from the snapshot log. That costs one read
 |---|---|
 | Snapshot timestamps | Rejected. They come from the writer's clock, and precede its checks and any delay of its commit |
 | `publishedAtMillis` of a pointer record | Rejected. It follows the publication, but still compares two machines' clocks |
-| The age of the pointer or its record by the store's clock, against the JVM's uptime | Chosen. It compares two durations, and usually needs one HEAD request for each table |
+| The age of the pointer itself | Removed. Its content is written before the rename or the upload's end, so the commit of a writer that was paused in between counted as earlier, and was replaced |
+| The age of the pointer's record by the store's clock, against the JVM's uptime | Chosen. It compares two durations, and usually needs one HEAD request for each table |
 
 S3 states whole seconds, so a commit within a second of the start can fall on either side. A start that the last 100 metadata files
 or the snapshot log no longer cover is unknown, and refuses the overwrite.

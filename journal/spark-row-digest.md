@@ -14,7 +14,8 @@ rows of a refilled input path, and refused the true retry of any checkpoint or R
 
 Substituting the clock changes the plan by which Spark finds a cache, so the caches are substituted first.
 At first every clock had the committed time. `WHERE id <= unix_timestamp()` then selected the committed rows again, and a reused id dropped
-the new ones. So a clock from which a predicate derives has the current time.
+the new ones. Giving the current time to the clocks from which a predicate derives left the same hole for `VALUES`, `explode`, arithmetic without a
+predicate, and `ORDER BY` with `LIMIT`. So the rule is now inverted: only a constant column that known operators pass on to the result has the committed time.
 
 **Cost.** Spark 4.1.2 with `local[3]` copied 6 million rows of 10 columns from Parquet to a local table, on a loaded AMD EPYC machine. The variants alternated
 in one JVM, 12 times after 2 warm-ups. A plain copy is the worst case, since the query does nothing else.

@@ -208,6 +208,30 @@ final class BaseVersionTest {
     assertRefused(spark.range(1).toDF(), 2);
   }
 
+  /** The rival wrote the pointer's content before the start, and renamed it afterwards. */
+  @Test
+  void keepsTheCommitOfAWriterThatWasPausedWithinItsPointerUpdate() throws Exception {
+    restartApplication();
+    Path pointer = table.resolve("metadata/version-hint.text");
+    FileTime timeBeforeStart = Files.getLastModifiedTime(pointer);
+    Dataset<Row> outdated = readIndirectly("collect");
+    runCommand(table, "run", "--mode=append", "--job-id=rival", "--sql=SELECT 1::BIGINT AS id");
+    Files.setLastModifiedTime(pointer, timeBeforeStart);
+    assertRefused(outdated, 2);
+    assertIds(0, 1);
+  }
+
+  @Test
+  void acceptsTheNextApplicationAfterAWriterCrashedBeforeItsPointerRecord() throws IOException {
+    appendId(1);
+    Files.delete(table.resolve("_pointers/2"));
+    restartApplication();
+    assertRefused(spark.range(1).toDF(), 2);
+    restartApplication();
+    overwriteTable(spark.range(1).toDF());
+    assertIds(0);
+  }
+
   @Test
   void refusesToOverwriteATableThatAnotherThreadCreatedAgain() throws IOException {
     Files.move(table, inputDirectory.resolve("dropped"));

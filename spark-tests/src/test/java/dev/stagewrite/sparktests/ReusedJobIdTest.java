@@ -61,9 +61,10 @@ final class ReusedJobIdTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT # AS day, current_timestamp() AS a, localtimestamp() AS b, current_date() AS c, (SELECT max(now()) FROM range(2)) AS d FROM range(2)",
+        "SELECT # AS day, current_timestamp() AS a, localtimestamp() AS b, current_date() AS c, to_date(now()) AS d FROM range(2)",
         "SELECT * FROM VALUES (#, 'a', 1.5, array(1), now()) AS t(id, text, amount, ids, time)",
         "WITH a AS (SELECT id, now() AS time FROM range(4)) SELECT a.time, now() AS other, sum(a.id + #) AS total FROM a JOIN a AS b USING (id) GROUP BY 1, 2",
+        "SELECT DISTINCT day, date(time) AS date, time FROM (SELECT # AS day, now() AS time UNION SELECT 0, now()) WHERE day > 0 ORDER BY day LIMIT 5",
         "WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 2 + #) SELECT *, now() AS time FROM t"
       })
   void repeatsTheClockOfTheCommittedWrite(String sql) {
@@ -78,7 +79,12 @@ final class ReusedJobIdTest {
         "SELECT count_if(time <= now()) AS event_count FROM events",
         "SELECT id, now() AS time FROM events WHERE time <= (SELECT max(now()) FROM range(1))",
         "WITH a AS (SELECT now() AS t), b AS (SELECT t + INTERVAL 0 DAY AS cutoff FROM a) SELECT id FROM b, b AS c JOIN events ON time <= c.cutoff",
-        "SELECT id FROM events, (SELECT TIMESTAMP(NULL) AS cutoff UNION ALL SELECT now()) WHERE time <= cutoff"
+        "SELECT id FROM events, (SELECT TIMESTAMP(NULL) AS cutoff UNION ALL SELECT now()) WHERE time <= cutoff",
+        "SELECT id FROM events, VALUES (now()) AS t(cutoff) WHERE time <= cutoff",
+        "SELECT id FROM events, (SELECT explode(array(now())) AS cutoff) WHERE time <= cutoff",
+        "SELECT id FROM events, LATERAL (SELECT now() AS cutoff) WHERE time <= cutoff",
+        "SELECT max(id * (1 - greatest(0, sign(unix_micros(time) - unix_micros(now()))))) AS id FROM events",
+        "SELECT id FROM (SELECT id, time FROM events UNION ALL SELECT -1, now()) ORDER BY time LIMIT 2"
       })
   void selectsRowsByTheCurrentClock(String sql) {
     Dataset<Row> first = spark.range(1).withColumn("time", functions.lit(Instant.now()));
@@ -89,6 +95,14 @@ final class ReusedJobIdTest {
               .createOrReplaceTempView("events");
           return spark.sql(sql);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"now() - timestamp_seconds(id)", "(SELECT max(now()) FROM range(2))"})
+  void refusesTheRetryOfAClockThatIsNotAConstantColumn(String expression) {
+    String sql = "SELECT STRING(" + expression + ") AS value FROM range(1)";
+    appendRows(spark.sql(sql));
+    assertRefused(spark.sql(sql));
   }
 
   @Test

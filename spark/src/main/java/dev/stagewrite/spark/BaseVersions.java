@@ -122,12 +122,15 @@ final class BaseVersions {
   }
 
   /**
-   * Finds the last pointer update before the application's start. The timestamps of the metadata
-   * only order the updates: they come from the writers' clocks, and precede the publication.
+   * Finds the last pointer update whose record predates the application. Only a pointer record is
+   * written after the publication. The pointer's own modification time and the timestamps of the
+   * metadata precede it, by as long as the writer is paused.
    */
   private long findStartVersion(Table table, TableHead head) {
     TableLayout layout = table.getLayout();
-    if (predatesApplication(table, layout.getPointer())) {
+    // Without the record of a writer that crashed, every later application would be refused too.
+    table.ensurePointerRecord(head);
+    if (predatesApplication(table, layout.getPointerRecord(head.getNumber()))) {
       return head.getCurrentVersion();
     }
     List<TableMetadata.MetadataLogEntry> updates = head.metadata().previousFiles();
@@ -137,7 +140,6 @@ final class BaseVersions {
       Location file = layout.getMetadataPrefix().resolve(Location.parse(update.file()).getName());
       pointerNumber =
           TableHead.parseNumber(layout.findPointerValue(file).orElseThrow()).orElseThrow();
-      // A pointer record is created after its update.
       if (predatesApplication(table, layout.getPointerRecord(pointerNumber))) {
         return head.metadata().snapshotLog().stream()
             .filter(entry -> entry.timestampMillis() <= update.timestampMillis())

@@ -175,7 +175,7 @@ final class QueryWriter {
 
   /** Runs the query into a sink, and returns the guard of the caches that it read. */
   private CacheGuard executeQuery(
-      Instant queryTime, Instant predicateTime, Function<CacheGuard, BatchWrite> sinkFactory) {
+      Instant queryTime, Instant currentTime, Function<CacheGuard, BatchWrite> sinkFactory) {
     return session.withActive(
         () -> {
           RddGraph.checkReaderCounts(session, query);
@@ -185,7 +185,7 @@ final class QueryWriter {
                   new ExecutionTable(request, () -> sinkFactory.apply(caches)),
                   Option.empty(),
                   Option.empty());
-          LogicalPlan pinnedQuery = QueryClock.pinClock(session, query, queryTime, predicateTime);
+          LogicalPlan pinnedQuery = QueryClock.pinClock(session, query, queryTime, currentTime);
           planQuery(
                   session,
                   AppendData.byName(
