@@ -70,3 +70,28 @@ limbs and once to detect zero divisors, and has the most headroom.
 
 Planning, as the median of 200 runs: the two rules take 0.1 to 0.3 ms for a query that they leave unchanged, with or
 without a division, and 6 ms for `round(amount * 15 / 100, 2)`.
+
+Whole jobs over 32 million rows, of which one account has 30%, with 5 slots. Each is one run on a loaded machine.
+
+| Job | 0.3.0 | Exact |
+|---|---|---|
+| Three sums of rounded lines, with currency conversion and tax | 5.0 s | 61 s |
+| A sum with varying divisors and an average, with ROLLUP | 4.9 s | 22 s |
+| Each line's share of a window sum with varying divisors | 7.5 s | 159 s |
+| A running sum of rounded lines | 11 s | 29 s |
+
+Reusing the previous row's result for equal operands, together with rounding in longs, took the share from about 13 to
+8 microseconds a row. Two other formulas measured slower in that run, under varying load, so neither change was kept.
+
+## Quantiles of decimals
+
+DuckDB interpolates in floating point and truncates to the values' scale: the median of 1.00 and 1.01 was 1.00. A cast to
+a larger scale is not enough. `quantile_cont(x::DECIMAL(38, 10), 0.3)` gave 1.0089999999 for 1.009, and the median of
+`DECIMAL(18,3)` values near 10^14 was wrong in two digits.
+
+- **A sorted `list` and two subscripts** is always exact. It was not built, because as a window function it copies the list to every row.
+- **Two `quantile_disc` calls** give both neighbors only for the fraction 0.5. That is now the median.
+- **DuckDB's estimate with a guard digit, and a run-time bound on its error,** was chosen for other fractions. A first bound
+  used `max - min`, which would fail ordinary groups of a billion rows. The discrete quantile bounds the gap between the neighbors instead.
+
+The result type gains decimal places, because no value of the old type is right.

@@ -211,17 +211,23 @@ SELECT trunc(COLUMNS(*)) FROM (SELECT amount / 0.05 AS a, -amount / 0.05 AS b FR
 SELECT coalesce(rate::DECIMAL(9, 3), rate::DECIMAL(38, 2)), coalesce(rate, wide)::DECIMAL(38, 3) FROM t WHERE id = 1
 -- 1.005|1.005
 
-SELECT days * '0.15' FROM t
--- error: parameter '0.15' to the scale 0
+SELECT days * '0.15', days * '-0.5' * '0.125', label = '0.15', round(days * '0.15' / 2, 2) FROM t WHERE id = 2
+-- 1.05|-0.4375|false|0.53
 
-SELECT id FROM t WHERE amount >= '4.104'
--- error: $name::DECIMAL(18, 3)
+SELECT id FROM t WHERE amount >= '4.104' OR days IN ('2.6', 8) OR days BETWEEN '3.4' AND '6.6' OR id = 4
+-- 4
 
-SELECT coalesce(amount, '1.55e-1'), '1.55e-1'::DECIMAL(9, 2) FROM t
--- error: $name::DECIMAL(18, 3)
+SELECT coalesce(amount, '1.55e-1'), '1.55e-1'::DECIMAL(9, 2) FROM t WHERE id = 4
+-- 0.155|0.16
 
-SELECT list_transform([days], lambda x: x * '0.15') FROM t
--- error: parameter '0.15' to the scale 0
+SELECT list_transform([days], lambda x: x * '0.15') FROM t WHERE id = 2
+-- [1.05]
+
+SELECT days * '0.15', sum(id * '0.15') FROM t WHERE id = 2 GROUP BY days * '0.15'
+-- 1.05|0.30
+
+SELECT days * '1e-50' FROM t
+-- error: parameter '1e-50' to the scale 0
 
 SELECT days * '2.0', amount = '4.100', '0.155'::DECIMAL(9, 2), INTEGER '2.6', label = '0.155', ratio > '0.155' FROM t WHERE id = 2
 -- same: 14|true|0.16|3|false|true
@@ -251,7 +257,43 @@ WITH c AS (SELECT amount / 0.05 AS q FROM t) SELECT r FROM c c(r) WHERE EXISTS (
 -- error: alias of an outer query
 
 SELECT median(x), round(median(x), 2), median(x)::DECIMAL(9, 3), median(x) > 1, floor(median(x) * 200), round(coalesce(median(x), 0), 2), round(median(x) / 0.5, 2) FROM (VALUES (1.00), (1.01)) v(x)
--- 1.00|1.01|1.005|true|201|1.01|2.01
+-- 1.005|1.01|1.005|true|201|1.01|2.01
+
+SELECT quantile_cont(x, 0.3), quantile_cont(x, [0.25, 0.5, 1]), percentile_cont(0.3) WITHIN GROUP (ORDER BY x DESC), quantile_cont(x, -0.3), quantile_cont(x, 0.3 ORDER BY x DESC), quantile_cont(x, 0.5) FILTER (x < 1.02), mad(x), quantile_cont(x, 1) FROM (VALUES (1.00), (1.01), (1.04), (1.09), (NULL)) v(x)
+-- 1.009|[1.0075, 1.0250, 1.0900]|1.045|1.045|1.045|1.005|0.0200|1.09
+
+SELECT list_median(l), list_aggregate(l, 'MEDIAN'), list_aggr(l, 'quantile_cont', 0.3), list_mad(l), round(list_aggregate(l, 'avg'), 2), round(list_median([100, 101]) / 100, 2), l.list_median() FROM (SELECT [1.00, NULL, 1.01] AS l)
+-- 1.005|1.005|1.003|0.0050|1.01|1.01|1.005
+
+SELECT quantile_cont(x, 0.9) OVER (ORDER BY x), median(x) OVER (ORDER BY x) FROM (VALUES (1.00), (1.01)) v(x)
+-- 1.000|1.000; 1.009|1.005
+
+SELECT quantile_cont(amount, 0.9), quantile_cont(amount, [0.9]), median(amount), mad(amount) FROM t WHERE id = 4
+-- NULL|NULL|NULL|NULL
+
+SELECT median(COLUMNS('^id|amount')) FROM t WHERE id < 3
+-- 1.5|2.800
+
+SELECT quantile_cont(m, 0.5), coalesce(median(m), max(wide)) FROM (SELECT median(coalesce(x, wide)) AS m, max(wide) AS wide FROM t, (VALUES (1, 1.001), (1, 1.002), (2, 1.002)) v(k, x) GROUP BY k)
+-- 1.00175|1.00175
+
+SELECT median(x::DECIMAL(18, 3)), median(x::DECIMAL(38, 18)) FROM (VALUES (123456789012346.010), (123456789012346.041)) v(x)
+-- 123456789012346.0255|123456789012346.0255000000000000000
+
+SELECT quantile_cont(x::DECIMAL(38, 18), 0.3) FROM (VALUES (1.00), (2.01)) v(x)
+-- error: too far apart for their scale
+
+SELECT quantile_cont(amount, 1 / 3) FROM t
+-- error: needs a DECIMAL fraction
+
+PIVOT (SELECT label, amount FROM t) ON label IN ('x') USING median(amount)
+-- error: such as a PIVOT
+
+SELECT fill(amount) OVER (ORDER BY id) FROM t
+-- error: Cast the argument to DOUBLE
+
+SELECT median(ratio), quantile_cont(id, 0.5), median(label) FROM t
+-- same: 1.5|2.5|x
 
 SELECT round(sum(m), 2), round(max(m), 2), sum(round(m, 2)) FROM (SELECT median(x) OVER () AS m FROM (VALUES (1.00), (1.01)) v(x))
 -- 2.01|1.01|2.02

@@ -193,7 +193,7 @@ final class QueryGenerator {
                             "count(DISTINCT v % 50)",
                             "count(DISTINCT s)",
                             "sum(DISTINCT k)",
-                            "median(v)",
+                            "median(v::DOUBLE)",
                             "arg_max(nullif(v % 7, 3), v)",
                             "arg_min(v, v)",
                             "first(k ORDER BY v, k)",

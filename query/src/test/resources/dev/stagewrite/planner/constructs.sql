@@ -5,7 +5,7 @@ SELECT id, 'nan'::DOUBLE, '-0.0'::DOUBLE, 0.1::FLOAT, '\xFF'::BLOB, 'infinity'::
 SELECT list_transform(l, lambda x, i: list_filter(l, lambda y: y > x + k - i)), list_reduce(l, lambda x, y: x + y, 0), [x + a FOR x IN l] FROM t;
 SELECT struct_insert(s, z := a), list_sort(l, 'DESC'), list_aggregate(l, 'sum'), date_part(['year', 'day'], ts), strftime(ts, '%Y %H'), regexp_extract(b, '(y)(y)', ['p', 'q']), to_json(s) ->> 'y' FROM t;
 SELECT timezone('Europe/Berlin', ts), time_bucket(INTERVAL 1 WEEK, ts), round(d, 1), d * 1.5, d / 3, a // 2, typeof(d), CASE a WHEN 1 THEN 'p' ELSE b END FROM t;
-SELECT k, quantile_disc(d, 0.3), quantile_cont(a, [0.1, 0.9]), median(d), mad(d), string_agg(b, '-' ORDER BY id DESC) FILTER (a > 4), arg_max(b, id), max(id, 3) FROM t GROUP BY k;
+SELECT k, quantile_disc(d, 0.3), quantile_cont(a, [0.1, 0.9]), median(d::DOUBLE), mad(d::DOUBLE), string_agg(b, '-' ORDER BY id DESC) FILTER (a > 4), arg_max(b, id), max(id, 3) FROM t GROUP BY k;
 SELECT k, percentile_disc(0.3) WITHIN GROUP (ORDER BY d DESC), histogram(b) FROM t GROUP BY k;
 SELECT k, count(DISTINCT a), count(DISTINCT b), sum(DISTINCT d), sum(d) FILTER (a > 9) FROM t GROUP BY k HAVING count(*) > 2;
 SELECT count(DISTINCT a), approx_count_distinct(id) FROM t;

@@ -10,11 +10,16 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
+import dev.stagewrite.sql.rewrite.RewriteRule;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -61,9 +66,13 @@ class ArithmeticRulesTest {
   }
 
   private static String applyRules(String sql) {
-    return ExactArithmeticRule.RULE
-        .rewriteQuery(
-            CommonTypeRule.RULE.rewriteQuery(new AnalysisContext(engine, sql, getInputs())))
+    return RewriteRule.applyRules(
+            List.of(
+                NumericStringRule.RULE,
+                DecimalQuantileRule.RULE,
+                CommonTypeRule.RULE,
+                ExactArithmeticRule.RULE),
+            new AnalysisContext(engine, sql, getInputs()))
         .getSql();
   }
 
@@ -118,6 +127,41 @@ class ArithmeticRulesTest {
                 })
             .toArray();
     assertThat(lengths[2] - lengths[1]).isLessThan((lengths[1] - lengths[0]) * 11 / 10);
+  }
+
+  @Test
+  void interpolatesQuantilesAsBigDecimalDoes() {
+    Random random = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      BigDecimal fraction = BigDecimal.valueOf(random.nextInt(101), 2);
+      // The offset is beyond the precision of a DOUBLE.
+      BigInteger offset = new BigInteger(random.nextInt(59), random).negate();
+      int bitCount = 1 + random.nextInt(28);
+      List<BigDecimal> values =
+          Stream.generate(() -> new BigDecimal(new BigInteger(bitCount, random).add(offset), 2))
+              .limit(1 + random.nextInt(30))
+              .sorted()
+              .toList();
+      String sql =
+          "SELECT quantile_cont(x, %s), median(x) FROM unnest([%s]::DECIMAL(18, 2)[]) v(x)"
+              .formatted(
+                  fraction,
+                  values.stream().map(BigDecimal::toPlainString).collect(Collectors.joining(", ")));
+      assertThat(queryRows(sql))
+          .as("%s", sql)
+          .containsExactly(
+              interpolateQuantile(values, fraction)
+                  + "|"
+                  + interpolateQuantile(values, new BigDecimal("0.5")));
+    }
+  }
+
+  private static String interpolateQuantile(List<BigDecimal> values, BigDecimal fraction) {
+    BigDecimal position = fraction.multiply(BigDecimal.valueOf(values.size() - 1));
+    BigDecimal lower = values.get(position.intValue());
+    BigDecimal upper = values.get(Math.min(position.intValue() + 1, values.size() - 1));
+    BigDecimal weight = position.subtract(BigDecimal.valueOf(position.intValue()));
+    return lower.add(upper.subtract(lower).multiply(weight)).toPlainString();
   }
 
   @Test

@@ -40,9 +40,7 @@ public final class CommonTypeRule {
   /** It changes the precision and the scale of decimal result columns. */
   public static final RewriteRule RULE =
       new RewriteRule(
-          "common_decimal_types",
-          CommonTypeRule::rewriteQuery,
-          (expected, actual) -> eraseDigits(expected).equals(eraseDigits(actual)));
+          "common_decimal_types", CommonTypeRule::rewriteQuery, CommonTypeRule::differInDigits);
 
   /** The arguments of these functions, or their elements, get one type. */
   private static final Pattern LIST_FUNCTION_PATTERN =
@@ -57,6 +55,11 @@ public final class CommonTypeRule {
     editor = new QueryEditor(context);
     names = new NameResolver(context);
     types = names.getTypes();
+  }
+
+  /** Returns whether the types differ at most in the precision and the scale of decimals. */
+  static boolean differInDigits(SqlType first, SqlType second) {
+    return eraseDigits(first).equals(eraseDigits(second));
   }
 
   private static SqlType eraseDigits(SqlType type) {

@@ -130,7 +130,7 @@ final class ConsumerRewriter {
       throw Refusals.createRefusal("a search in a list");
     }
     if (isRounding(call)) {
-      return analyzer.analyzeExpression(call).map(value -> toResultType(call, value));
+      return analyzer.analyzeExpression(call).map(value -> value.toCall(FractionFunction.DOUBLE));
     }
     return switch (call.getName()) {
       case "sign" ->
@@ -147,16 +147,6 @@ final class ConsumerRewriter {
                           rewriter.mapChild(call.getOperand(0))));
       default -> Optional.empty();
     };
-  }
-
-  /** A rounding has the type DOUBLE, except that of a median of decimals. */
-  private SqlExpression toResultType(Call rounding, Formula value) {
-    SqlType type = names.getTypes().getType(rounding);
-    return TypeResolver.isExact(type)
-        ? editor.createExpression(
-            "CAST($1 AS " + type + ")",
-            roundToScale(value, TypeResolver.getScale(type), /* isTry= */ false))
-        : value.toCall(FractionFunction.DOUBLE);
   }
 
   /**

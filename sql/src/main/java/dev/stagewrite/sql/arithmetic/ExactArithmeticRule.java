@@ -97,8 +97,15 @@ public final class ExactArithmeticRule implements NodeMapper {
     return result;
   }
 
-  /** Returns whether this rule needs each column of a COLUMNS below {@code node} written out. */
+  /**
+   * Returns whether a rule of this package needs each column of a COLUMNS below {@code node}
+   * written out.
+   */
   public static boolean needsExpansion(AnalysisContext context, SqlExpression node) {
+    if (node instanceof Call call
+        && ValueAggregate.find(call).filter(ValueAggregate::isInterpolating).isPresent()) {
+      return true;
+    }
     return (ConsumerRewriter.mayConsume(node)
             || (node instanceof Call call && QuotientAnalyzer.isSource(call)))
         && mayHaveQuotient(context);
@@ -111,7 +118,7 @@ public final class ExactArithmeticRule implements NodeMapper {
         && (context.hasNode(
                 Call.class,
                 call ->
-                    call.hasName("/", "median")
+                    call.hasName("/")
                         || QuotientAnalyzer.addsString(call)
                         || (QuotientAnalyzer.isSource(call) && !Expressions.readsColumn(call)))
             || context
@@ -119,7 +126,7 @@ public final class ExactArithmeticRule implements NodeMapper {
                 .hasExpression(
                     bound ->
                         bound.type().hasId("DOUBLE")
-                            && bound.isCall(QuotientAnalyzer.SOURCE_FUNCTIONS + "|list_aggr")));
+                            && bound.isCall(QuotientAnalyzer.SOURCE_FUNCTIONS)));
   }
 
   @Override

@@ -34,12 +34,13 @@ import java.util.regex.Pattern;
 
 /**
  * Finds the formulas of quotients. A quotient is a value that DuckDB computes as a DOUBLE although
- * all its inputs are integers or decimals, or a median of decimals, which DuckDB truncates.
+ * all its inputs are integers or decimals.
  */
 final class QuotientAnalyzer {
   /** Matches the functions other than {@code /} that can return a DOUBLE for exact arguments. */
   static final String SOURCE_FUNCTIONS =
-      "//|%|divide|mod|fdiv|fmod|floor|ceil|ceiling|avg|mean|favg|fsum|kahan_sum|sumkahan|wavg|weighted_avg|list_avg|median";
+      "//|%|divide|mod|fdiv|fmod|floor|ceil|ceiling|avg|mean|favg|fsum|kahan_sum|sumkahan|wavg|weighted_avg|list_avg|median|list_median|"
+          + ValueAggregate.LIST_FUNCTIONS;
 
   private static final Pattern SOURCE_PATTERN = Pattern.compile("/|" + SOURCE_FUNCTIONS);
 
@@ -186,10 +187,6 @@ final class QuotientAnalyzer {
             .anyMatch(text -> NUMBER_PATTERN.matcher(text.strip()).matches());
   }
 
-  private static boolean isDoubleOrDecimal(SqlType type) {
-    return isDouble(type) || type.getKind() == SqlType.Kind.DECIMAL;
-  }
-
   private static boolean isDouble(SqlType type) {
     return type.getKind() == SqlType.Kind.DOUBLE;
   }
@@ -249,7 +246,7 @@ final class QuotientAnalyzer {
   private Optional<Formula> analyzeSelection(
       SqlExpression expression, List<SqlExpression> candidates) {
     List<Origin> origins = names.resolveExpressions(candidates);
-    if (hasQuotient(origins) && !isDoubleOrDecimal(types.getType(expression))) {
+    if (hasQuotient(origins) && !isDouble(types.getType(expression))) {
       return findContainer(types.getType(expression));
     }
     return findOperands(names.resolveTerms(candidates))
@@ -292,14 +289,14 @@ final class QuotientAnalyzer {
       case "/" -> analyzeOperator(call, Opcode.DIVIDE);
       case "abs", "@" -> analyzeOperator(call, Opcode.ABSOLUTE_DIFFERENCE);
       default ->
-          isDoubleOrDecimal(types.getType(call))
+          isDouble(types.getType(call))
               ? analyzeNumericCall(call)
               : analyzeOtherOperation(call, operands);
     };
   }
 
   private boolean isInexactSource(Call call) {
-    return call.hasName("/", "median") || (isSource(call) && isDouble(types.getType(call)));
+    return call.hasName("/") || (isSource(call) && isDouble(types.getType(call)));
   }
 
   private Optional<Formula> analyzeNumericCall(Call call) {
@@ -319,11 +316,24 @@ final class QuotientAnalyzer {
               .map(formulas -> selectFraction(call, call.listOperands(), formulas));
       case "fdiv" -> analyzeDefinition("floor($1 / $2)", call);
       case "fmod" -> analyzeDefinition("$1 - $2 * floor($1 / $2)", call);
-      case "list_avg" -> analyzeDefinition("list_sum($1) / list_count($1)", call);
       case "wavg", "weighted_avg" ->
           analyzeDefinition(
               "sum($1 * $2) / sum(CASE WHEN $1 IS NOT NULL THEN $2 ELSE 0 END)", call);
-      default -> analyzeOtherOperation(call, call.listOperands());
+      default ->
+          ValueAggregate.find(call)
+              .flatMap(this::findListDefinition)
+              .map(this::analyzeExpression)
+              .orElseGet(() -> analyzeOtherOperation(call, call.listOperands()));
+    };
+  }
+
+  private Optional<SqlExpression> findListDefinition(ValueAggregate aggregate) {
+    QueryEditor editor = new QueryEditor(context);
+    return switch (aggregate.name()) {
+      case "avg", "mean", "favg" ->
+          Optional.of(editor.createExpression("list_sum($1) / list_count($1)", aggregate.values()));
+      case "median" -> Optional.of(aggregate.createMedian(editor, "$1 / 2 + $2 / 2"));
+      default -> Optional.empty();
     };
   }
 
@@ -421,6 +431,6 @@ final class QuotientAnalyzer {
   /** Returns whether {@code expression} is a lambda or nested value that has a quotient. */
   boolean isContainer(SqlExpression expression) {
     return findQuotient(names.resolveExpression(expression)).isPresent()
-        && (expression instanceof Lambda || !isDoubleOrDecimal(types.getType(expression)));
+        && (expression instanceof Lambda || !isDouble(types.getType(expression)));
   }
 }

@@ -9,7 +9,9 @@ import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundQuery;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.arithmetic.CommonTypeRule;
+import dev.stagewrite.sql.arithmetic.DecimalQuantileRule;
 import dev.stagewrite.sql.arithmetic.ExactArithmeticRule;
+import dev.stagewrite.sql.arithmetic.NumericStringRule;
 import dev.stagewrite.sql.guard.CalendarGuards;
 import dev.stagewrite.sql.guard.ChainedCalls;
 import dev.stagewrite.sql.guard.ColumnsExpander;
@@ -74,6 +76,8 @@ public final class RewritePipeline {
           ofCheck("rare_type_refusals", RareTypeRefusals::checkQuery),
           ofCheck("struct_unnest_refusals", StructUnnestRefusals::checkQuery),
           new RewriteRule("grouping_keys", GroupingGuards::rewriteQuery),
+          NumericStringRule.RULE,
+          DecimalQuantileRule.RULE,
           CommonTypeRule.RULE,
           ExactArithmeticRule.RULE,
           new RewriteRule("correlated_intervals", CorrelatedIntervalGuard::rewriteQuery),

@@ -1,0 +1,159 @@
+package dev.stagewrite.sql.arithmetic;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.analysis.BoundExpression;
+import dev.stagewrite.sql.analysis.Expressions;
+import dev.stagewrite.sql.rewrite.Let;
+import dev.stagewrite.sql.rewrite.QueryEditor;
+import dev.stagewrite.sql.rewrite.RewriteRule;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.Call;
+import java.util.Set;
+
+/**
+ * Gives an interpolated quantile of decimals the decimal places that its exact value needs. DuckDB
+ * interpolates in floating point, and truncates the result to the scale of the values. The
+ * templates do not name that scale, because {@link CommonTypeRule} can still change it.
+ */
+public final class DecimalQuantileRule {
+  /** It changes the precision and the scale of decimal result columns. */
+  public static final RewriteRule RULE =
+      new RewriteRule(
+          "decimal_quantiles", DecimalQuantileRule::rewriteQuery, CommonTypeRule::differInDigits);
+
+  private static final String FAILURE_SQL =
+      "error('Cannot interpolate this %s of decimals exactly, because the values are too far apart for their scale. Cast them to a smaller scale, or to DOUBLE for floating-point arithmetic')";
+
+  /** The unscaled value of a decimal. */
+  private static final String UNSCALED_SQL = "replace((%s)::VARCHAR, '.', '')::DOUBLE";
+
+  /**
+   * The arguments are DuckDB's estimate with one guard digit, the discrete quantile, the position's
+   * fractional part, the count, and 1 with the fraction's scale. The estimate's error is below
+   * 4.4e-16 * count * (the gap between the two neighbors) + 1 units. The discrete quantile is one
+   * of the neighbors, which bounds the gap, so the condition keeps the error below 5 units. The
+   * cast from text rounds the guard digit.
+   */
+  private static final String INTERPOLATION_SQL =
+      "CASE WHEN %3$s = 0 THEN %2$s * %5$s WHEN ("
+          + UNSCALED_SQL.formatted("abs(%1$s - %2$s)")
+          + " + 5) * %4$s >= least(%3$s, 1 - %3$s) * 2.5e15 THEN "
+          + FAILURE_SQL.formatted("quantile")
+          + " ELSE cast_to_type(%1$s::VARCHAR, %2$s * %5$s) END";
+
+  /** Half of a difference below 2^53 units is exact in floating point. */
+  private static final String DEVIATION_TEMPLATE =
+      "CASE WHEN "
+          + UNSCALED_SQL.formatted("$3 - $2")
+          + " >= 9e13 THEN "
+          + FAILURE_SQL.formatted("mad")
+          + " ELSE $1 END";
+
+  private final QueryEditor editor;
+  private final TypeResolver types;
+
+  /** The estimates in this rule's own results. */
+  private final Set<SqlExpression> estimates;
+
+  private DecimalQuantileRule(AnalysisContext context) {
+    editor = new QueryEditor(context);
+    types = new NameResolver(context).getTypes();
+    estimates =
+        Expressions.toIdentitySet(
+            context.findNodes(Call.class).stream()
+                .flatMap(call -> Let.find(call).stream())
+                .filter(let -> let.body().hasNode(Call.class, call -> call.hasName("error")))
+                .map(let -> let.bindings().get(0).expression()));
+  }
+
+  private static AnalysisContext rewriteQuery(AnalysisContext context) {
+    if (context.getPlan().hasExpression(bound -> bound.isCall("fill") && hasDecimal(bound))) {
+      throw StagewriteException.ofInvalidInput(
+          "DuckDB would truncate the values that fill() interpolates to the scale of its DECIMAL argument. Cast the argument to DOUBLE (see docs/money.md)");
+    }
+    if (!context.getPlan().hasExpression(DecimalQuantileRule::isInterpolation)) {
+      return context;
+    }
+    DecimalQuantileRule rule = new DecimalQuantileRule(context);
+    AnalysisContext result = rule.editor.rewriteNodes(Call.class, rule::rewriteCall);
+    if (!result.tryBind().isValid()
+        || result.getPlan().hasExpression(bound -> isInterpolation(bound) && !isEstimate(bound))) {
+      throw StagewriteException.ofInvalidInput(
+          "Cannot keep a median, quantile_cont or mad of decimals exact in this form of query, such as a PIVOT. Compute it in a subquery with GROUP BY, or cast its argument to DOUBLE (see docs/money.md)");
+    }
+    return result;
+  }
+
+  private static boolean hasDecimal(BoundExpression bound) {
+    return bound.type().containsType("DECIMAL");
+  }
+
+  private static boolean isInterpolation(BoundExpression bound) {
+    return bound.isCall(ValueAggregate.INTERPOLATING_FUNCTIONS) && hasDecimal(bound);
+  }
+
+  private static boolean isEstimate(BoundExpression bound) {
+    return bound
+        .type()
+        .streamTypes()
+        .anyMatch(type -> type.precision() == SqlType.MAXIMUM_DECIMAL_PRECISION);
+  }
+
+  private SqlExpression rewriteCall(Call original, Call call) {
+    if (estimates.contains(original)
+        || ValueAggregate.find(original).filter(ValueAggregate::isInterpolating).isEmpty()
+        || !types.getType(original).containsType(type -> type.getKind() == SqlType.Kind.DECIMAL)) {
+      return call;
+    }
+    ValueAggregate aggregate = ValueAggregate.find(call).orElseThrow();
+    return switch (aggregate.name()) {
+      case "median" -> aggregate.createMedian(editor, "($1 + $2) * 0.5");
+      case "mad" ->
+          editor.createLet(
+              DEVIATION_TEMPLATE,
+              aggregate.mapValues(editor, "$1 * " + formatOne(2)).createCall("mad"),
+              aggregate.createCall("min"),
+              aggregate.createCall("max"));
+      default ->
+          rewriteQuantile(
+              aggregate, types.getType(ValueAggregate.find(original).orElseThrow().getFraction()));
+    };
+  }
+
+  private SqlExpression rewriteQuantile(ValueAggregate aggregate, SqlType fractionType) {
+    boolean isList = !fractionType.getChildren().isEmpty();
+    SqlType elementType = isList ? fractionType.getChildren().get(0).type() : fractionType;
+    if (!TypeResolver.isExact(elementType)) {
+      throw StagewriteException.ofInvalidInput(
+          "A quantile_cont of decimals needs a DECIMAL fraction such as 0.25, not a %s. Cast the fraction to DECIMAL, or the values to DOUBLE (see docs/money.md)",
+          elementType);
+    }
+    int scale = TypeResolver.getScale(elementType);
+    String subscript = isList ? "[index]" : "";
+    String interpolation =
+        INTERPOLATION_SQL.formatted(
+            isList ? "estimate" : "$1",
+            "$2" + subscript,
+            "(($3 - 1)::DECIMAL(38, 0) * abs(($4)" + subscript + ") % 1)",
+            "$3",
+            formatOne(scale));
+    SqlExpression fraction = aggregate.getFraction();
+    return editor.createLet(
+        isList
+            ? "list_transform($1, lambda estimate, index: " + interpolation + ")"
+            : interpolation,
+        aggregate
+            .mapValues(editor, "$1 * " + formatOne(scale + 1))
+            .createQuantile("quantile_cont", fraction),
+        aggregate.createQuantile("quantile_disc", fraction),
+        aggregate.createCall("count"),
+        fraction);
+  }
+
+  /** A product with this factor has {@code scale} more decimal places. */
+  private static String formatOne(int scale) {
+    return "1::DECIMAL(38, " + scale + ")";
+  }
+}
