@@ -1,9 +1,12 @@
 package dev.stagewrite.input;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.engine.Column;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -16,13 +19,30 @@ import java.util.stream.Stream;
  * @param timeZone that of {@code TIMESTAMPTZ} values without an offset
  * @param dialects by URI, what the planner found beyond the head of a file. Any other file has the
  *     dialect that its head shows
+ * @param textReasons by column, why a CSV column is {@code VARCHAR} although its sample has no word
  */
 public record TextFormat(
     Kind kind,
     List<String> options,
     List<Column> columns,
     String timeZone,
-    Map<String, Dialect> dialects) {
+    Map<String, Dialect> dialects,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, TextReason> textReasons) {
+  /** Accepts a record without {@code textReasons}. */
+  @JsonCreator
+  public TextFormat {
+    textReasons = Objects.requireNonNullElse(textReasons, Map.of());
+  }
+
+  /** A property of a column's sample that every other value must have too. */
+  public enum TextReason {
+    /** The values are times that sort as text, such as 09:05. */
+    SORTABLE_TIMES,
+
+    /** The values are placeholders, such as n/a. */
+    PLACEHOLDERS
+  }
+
   /** A file format, which follows from a file's name. */
   public enum Kind {
     CSV("csv|tsv"),

@@ -80,7 +80,8 @@ public final class TextSource implements InputSource {
             options.options(),
             checkedColumns,
             TimeZones.parseTimeZone(timeZone).getId(),
-            schema.dialects());
+            schema.dialects(),
+            schema.textReasons());
     Map<String, Column> columnsByKey = new LinkedHashMap<>();
     schema.columns().forEach(column -> columnsByKey.put(SqlTypes.foldName(column.name()), column));
     for (Column column : directories.getColumns()) {

@@ -93,4 +93,34 @@ class TextAmbiguityTest extends TextTestBase {
         "'1,5'",
         "decimal=comma");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10:00, 9:05, type.v=TIME",
+    "10:00:30, 10:05 PM, type.v=TIME",
+    "n/a, 9, null=PLACEHOLDER",
+    "-, 13.01.2027, null=PLACEHOLDER"
+  })
+  void refusesUnsampledValueThatTextWouldMisorder(String sampled, String unsampled, String advice) {
+    String sample = "id,v\n1," + sampled + "\n";
+    String file = sample + "2," + unsampled + "\n";
+    for (String option : List.of("header=true", "error-column=e")) {
+      PinnedInput input = pinFile("t.csv", sample, option);
+      assertThat(readUnsampled(input, sample + "2,closed\n3,\n")).hasSize(3);
+      assertInvalid(() -> readUnsampled(input, file), "line 3", "'" + unsampled + "'", advice);
+    }
+    assertThat(readUnsampled(pinFile("t.csv", sample, "type.v=VARCHAR"), file)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13.01.2027", "2027-01-13"})
+  void refusesTimeRangeAfterFileHeadWithoutValues(String date) {
+    PinnedInput input = pinFile("t.csv", "id,v\n1," + date + " 08:00+01:00\n");
+    String head = "id,v\n" + "1234567890123,\n".repeat(20_000);
+    assertThat(readUnsampled(input, head + "2," + date + " 08:00+02:00\n")).hasSize(20_001);
+    assertInvalid(
+        () -> readUnsampled(input, head + "2," + date + " 08:00-10:00\n"),
+        "line 20002",
+        "type.v=TIMESTAMPTZ");
+  }
 }

@@ -2,6 +2,7 @@ package dev.stagewrite.input.text.csv;
 
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.PlainValues;
 import dev.stagewrite.input.text.RecordBuffer;
 import dev.stagewrite.input.text.RowBuffer;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class CsvCellConverter {
   private final char delimiter;
   private final List<ValueFormat> formats;
   private final String timeZone;
+  private final TextFormat.@Nullable TextReason textReason;
   private final boolean isDeclared;
   private final boolean isInferredNumber;
   private final int decimalSeparator;
@@ -48,7 +51,9 @@ public final class CsvCellConverter {
       Column column,
       char delimiter,
       List<ValueFormat> formats,
-      String timeZone) {
+      String timeZone,
+      TextFormat.@Nullable TextReason textReason) {
+    this.textReason = textReason;
     this.options = options;
     this.column = column;
     this.delimiter = delimiter;
@@ -106,6 +111,11 @@ public final class CsvCellConverter {
     int start = record.getStart(cell);
     int end = record.getEnd(cell);
     if (column.type().getKind() == SqlType.Kind.VARCHAR) {
+      if (textReason != null
+          && !isSortableTime(bytes, start, end)
+          && convertText(record.getCell(cell)) == null) {
+        return false;
+      }
       output.appendText(bytes, start, end);
       return true;
     }
@@ -153,13 +163,15 @@ public final class CsvCellConverter {
    * Returns the spelling that DuckDB casts to the column's type, or null if there is no one such.
    */
   public @Nullable String convertText(String text) {
-    if (column.type().getKind() == SqlType.Kind.VARCHAR) {
+    if (column.type().getKind() == SqlType.Kind.VARCHAR && textReason == null) {
       return text;
     }
     String spelling = spellingsByText.get(text);
-    if (spelling == null && !hasUnexpectedDecimalComma(text)) {
+    if (spelling == null && findSampleConflict(text) == null) {
       List<ValueFormat.Value> readings = listReadings(text);
-      if (isDeclared
+      if (textReason != null) {
+        spelling = text;
+      } else if (isDeclared
           ? readings.size() <= 1
           : readings.size() == 1 && !ValueConversions.lacksOffset(readings.get(0), column.type())) {
         spelling =
@@ -174,6 +186,58 @@ public final class CsvCellConverter {
       }
     }
     return spelling;
+  }
+
+  /** Returns whether a cell starts with a two-digit hour, and has no AM or PM. */
+  private boolean isSortableTime(byte[] bytes, int start, int end) {
+    return textReason == TextFormat.TextReason.SORTABLE_TIMES
+        && end - start > 2
+        && bytes[start + 2] == ':'
+        && Character.isDigit(bytes[end - 1]);
+  }
+
+  /** Returns why a sample with {@code text} would have given another type or format, or null. */
+  private @Nullable String findSampleConflict(String text) {
+    String reason = null;
+    if (textReason == TextFormat.TextReason.SORTABLE_TIMES) {
+      ValueFormat.Value time = ValueFormat.TIME.parseValue(text, false);
+      if (time != null && !time.text().startsWith(text)) {
+        reason =
+            "does not sort as text among its other times. Pass %s (or VARCHAR)"
+                .formatted(options.formatTypeArgument(column.name(), "TIME"));
+      }
+    } else if (textReason == TextFormat.TextReason.PLACEHOLDERS) {
+      if (!ValueFormat.isPlaceholder(text) && ValueFormat.isValue(text)) {
+        reason =
+            "would be compared as text, because the sample has only placeholders. Pass the column's type and %s, or %s"
+                .formatted(
+                    options.formatArgument("null=PLACEHOLDER"),
+                    options.formatTypeArgument(column.name(), "VARCHAR"));
+      }
+    } else if (hasUnexpectedDecimalComma(text)) {
+      reason =
+          "implies a decimal comma, but its file is read with a decimal point. Pass %s (or point)"
+              .formatted(options.formatArgument("decimal=comma"));
+    } else if (isUnexpectedTimeRange(text)) {
+      reason =
+          "may be a time range or a time with a UTC offset. Pass %s (or VARCHAR)"
+              .formatted(options.formatTypeArgument(column.name(), "TIMESTAMPTZ"));
+    }
+    return reason == null
+        ? null
+        : "column '%s' is ambiguous: '%s' %s".formatted(column.name(), text, reason);
+  }
+
+  /** Any timestamp in the head of a file excludes either YMD or the other orders. */
+  private boolean isUnexpectedTimeRange(String text) {
+    if (isDeclared
+        || !column.type().equals(SqlType.TIMESTAMPTZ)
+        || formats.size() == 1
+        || !formats.contains(ValueFormat.YMD)) {
+      return false;
+    }
+    Matcher match = TIME_RANGE_PATTERN.matcher(text);
+    return match.matches() && match.group("space").isEmpty();
   }
 
   /**
@@ -208,9 +272,13 @@ public final class CsvCellConverter {
    * rows may then be misread, so its row must not become an error row.
    */
   @Nullable String findAmbiguity(String text) {
+    String conflict = findSampleConflict(text);
+    if (conflict != null) {
+      return conflict;
+    }
     List<ValueFormat.Value> readings = listReadings(text);
     if (!readings.isEmpty()) {
-      return readings.size() > 1 || hasUnexpectedDecimalComma(text) ? describeProblem(text) : null;
+      return readings.size() > 1 ? describeProblem(text) : null;
     }
     for (ValueFormat format : narrowFormats(options, column, delimiter, new ValueSample())) {
       ValueFormat.Value value =
@@ -230,9 +298,9 @@ public final class CsvCellConverter {
 
   /** Describes why {@code text} was rejected, with the option that accepts it. */
   public String describeProblem(String text) {
-    if (hasUnexpectedDecimalComma(text)) {
-      return "column '%s' is ambiguous: '%s' implies a decimal comma, but its file is read with a decimal point. Pass %s (or point)"
-          .formatted(column.name(), text, options.formatArgument("decimal=comma"));
+    String conflict = findSampleConflict(text);
+    if (conflict != null) {
+      return conflict;
     }
     if (isInferredNumber && convertText(text) != null) {
       return "the quoted value '%s' of column '%s' may be a code, which %s would alter. Pass %s (or VARCHAR)"

@@ -84,7 +84,13 @@ public final class CsvRowReader implements RowReader {
   private Field createField(Column column, List<ValueFormat> valueFormats) {
     return new Field(
         getCell(column),
-        new CsvCellConverter(options, column, layout.delimiter(), valueFormats, format.timeZone()),
+        new CsvCellConverter(
+            options,
+            column,
+            layout.delimiter(),
+            valueFormats,
+            format.timeZone(),
+            format.textReasons().get(column.name())),
         DirectoryValue.findValue(file, column, format.timeZone()));
   }
 

@@ -2,6 +2,7 @@ package dev.stagewrite.planner.source.text;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.TextFile;
 import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.input.text.ValueConversions;
@@ -54,6 +55,7 @@ final class CsvColumn {
   private @Nullable String word;
   private @Nullable String placeholder;
   private @Nullable String ambiguity;
+  private TextFormat.@Nullable TextReason textReason;
 
   /** The refusal of a first row whose cell is a unit, provided that all other rows are typed. */
   private @Nullable Supplier<StagewriteException> unitRowFailure;
@@ -142,8 +144,12 @@ final class CsvColumn {
     }
     SqlType type = summary.inferType(isComplete);
     // Times of the form 09:05 sort correctly as text, and Spark cannot read a TIME column.
-    if ((type.getKind() == SqlType.Kind.TIME && !isRespelled)
-        || (summary.isEmpty() && placeholder != null)) {
+    if (type.getKind() == SqlType.Kind.TIME && !isRespelled) {
+      textReason = TextFormat.TextReason.SORTABLE_TIMES;
+    } else if (summary.isEmpty() && placeholder != null) {
+      textReason = TextFormat.TextReason.PLACEHOLDERS;
+    }
+    if (textReason != null) {
       type = SqlType.VARCHAR;
     }
     boolean altersQuotedNumber =
@@ -200,5 +206,10 @@ final class CsvColumn {
                         options.inputName(),
                         reason,
                         options.formatTypeArgument(name, SqlType.VARCHAR)));
+  }
+
+  /** Returns, after {@link #chooseType}, what the values outside the sample must confirm. */
+  Optional<TextFormat.TextReason> findTextReason() {
+    return Optional.ofNullable(textReason).filter(reason -> ambiguity == null);
   }
 }

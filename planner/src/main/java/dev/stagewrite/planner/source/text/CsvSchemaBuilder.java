@@ -68,6 +68,7 @@ final class CsvSchemaBuilder {
     }
     List<Column> typedColumns = new ArrayList<>();
     Map<String, String> ambiguities = new HashMap<>();
+    Map<String, TextFormat.TextReason> textReasons = new TreeMap<>();
     columns.keySet().retainAll(keptNames);
     columns.forEach(
         (name, column) -> {
@@ -79,11 +80,12 @@ final class CsvSchemaBuilder {
                       .orElseGet(
                           () -> column.chooseType(sampler.isComplete(), areAllCellsQuoted))));
           column.findAmbiguity().ifPresent(message -> ambiguities.put(name, message));
+          column.findTextReason().ifPresent(reason -> textReasons.put(name, reason));
         });
     Map<String, TextFormat.Dialect> dialects = new TreeMap<>();
     largeFiles.forEach(
         file -> dialects.put(file.location.uri(), describeDialect(file, typedColumns)));
-    return new TextSchema(typedColumns, ambiguities, dialects, evaluateHeader());
+    return new TextSchema(typedColumns, ambiguities, dialects, textReasons, evaluateHeader());
   }
 
   private static PartSample samplePart(
@@ -178,7 +180,8 @@ final class CsvSchemaBuilder {
             column,
             layout.delimiter(),
             CsvCellConverter.narrowFormats(options, column, layout.delimiter(), values),
-            "UTC");
+            "UTC",
+            null);
     for (ValueSample.Example example : values.listExamples()) {
       String text = example.getText();
       if (converter.convertText(text) == null && options.findErrorColumn().isEmpty()) {

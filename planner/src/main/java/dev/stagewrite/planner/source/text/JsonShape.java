@@ -98,7 +98,8 @@ final class JsonShape {
                             name, type.toString().replace(SqlType.NULL.toString(), "JSON"))));
           }
         });
-    return new TextSchema(columns, ambiguities, Map.of(), TextSchema.HeaderEvidence.CERTAIN);
+    return new TextSchema(
+        columns, ambiguities, Map.of(), Map.of(), TextSchema.HeaderEvidence.CERTAIN);
   }
 
   private boolean mixesNumbersAndStrings() {

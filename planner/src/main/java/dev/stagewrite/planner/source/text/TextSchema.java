@@ -19,6 +19,7 @@ public record TextSchema(
     List<Column> columns,
     Map<String, String> ambiguities,
     Map<String, TextFormat.Dialect> dialects,
+    Map<String, TextFormat.TextReason> textReasons,
     HeaderEvidence header) {
   /** How well the files and options show that no data row was taken for a header. */
   public enum HeaderEvidence {
