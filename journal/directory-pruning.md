@@ -15,5 +15,22 @@ one of four days sends requests for one file. A wrong prediction costs another p
 
 A column that the files also store prunes nothing here. Trusting the directory would silently drop the rows of a file that contradicts it.
 
-Reading the other schemas only after a failure was not enough. `note IN (SELECT note FROM events WHERE day = 2)` bound the inner `note` to the outer table if
-only excluded files had that column, and matched every row. Such subqueries and natural joins now read one footer of each excluded directory.
+## Names and types must not depend on the pruning
+
+`note IN (SELECT note FROM events WHERE day = 2)` bound the inner `note` to the outer table if only excluded files had that column, and matched every row.
+
+| Option | Outcome |
+|---|---|
+| Read the other schemas only after planning fails | The captured name binds, so nothing fails |
+| Find subqueries with unknown names in the syntax tree, and read one footer of each excluded directory | Missed select aliases, `SELECT *, 1 AS note` in a subquery, a directory's later files, and CSV and JSON |
+| Open every directory if the query has any name that the opened files lack | Not built: every join with unqualified names, and every `GROUP BY` alias, would read all footers |
+| Bind the query once for each such name, with a column of that name added | Chosen |
+
+The binder decides, so no scope rule is written a second time. An equal plan proves that the name cannot be captured. So do an ambiguity and a `GROUP BY` error,
+with which the unpruned query has no result at all. Anything else reads the columns of all excluded files.
+
+An excluded `month=-` with only an empty file made `month` text, because only opened files were known to be empty. The type is now inferred once for each
+listing. Only the lexical classes of the values decide it, so one file with rows for each class is enough, and a listing with one class reads no footer.
+
+The types of stored columns still come from the opened files alone. Knowing those of the others is the cost that pruning removes.
+

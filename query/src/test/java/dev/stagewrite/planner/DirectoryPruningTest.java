@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A directory that the query's filters exclude is not opened, and cannot stop its job. */
 class DirectoryPruningTest extends QueryTestBase {
-  private static final Location EVENTS = Location.parse("s3://warehouse/test/inputs/events");
+  private static final Location INPUTS = Location.parse("s3://warehouse/test/inputs");
+  private static final Location EVENTS = INPUTS.resolve("events");
   private static final String ONE_DAY_SQL = "SELECT id FROM events WHERE day = '2027-01-02'";
 
   @BeforeEach
@@ -48,6 +49,7 @@ class DirectoryPruningTest extends QueryTestBase {
       strings = {
         ONE_DAY_SQL,
         "WITH e AS (FROM events) SELECT id FROM e WHERE e.day = DATE '2027-01-03' - 1 AND id > 0",
+        "SELECT id + 1 AS next_id, count(*) AS n FROM events WHERE day = '2027-01-02' GROUP BY next_id HAVING n > 0 ORDER BY n",
         "SELECT id FROM range(5) JOIN events e ON range = id AND e.day IN ('2027-01-02', '2030-01-01')"
       })
   void sendsNoRequestForExcludedFiles(String sql) {
@@ -94,12 +96,12 @@ class DirectoryPruningTest extends QueryTestBase {
 
   @Test
   void damagedDirectoriesStopOnlyQueriesAndChecksThatReadThem() {
-    writeObject("day=2026-12-01/0.parquet", "truncated");
-    writeObject("day=2026-12-02/000000_0", "");
+    writeObject("events/day=2026-12-01/0.parquet", "truncated");
+    writeObject("events/day=2026-12-02/000000_0", "");
     fixture.addFile("events", "day=2026-12-03/0.parquet", "SELECT 'text' AS id");
-    writeObject("day=2027-01-01/0.parquet.bak", "copy");
-    writeObject("day=2027-01-05/_temporary/0/_temporary/attempt_1/0.parquet", "unfinished");
-    writeObject("day=2027-01-06/0.parquet", "truncated");
+    writeObject("events/day=2027-01-01/0.parquet.bak", "copy");
+    writeObject("events/day=2027-01-05/_temporary/0/_temporary/attempt_1/0.parquet", "unfinished");
+    writeObject("events/day=2027-01-06/0.parquet", "truncated");
 
     Job job = fixture.openJob(fixture.createRequest(ONE_DAY_SQL));
     fixture.runJob(job, 1);
@@ -143,7 +145,7 @@ class DirectoryPruningTest extends QueryTestBase {
 
   @Test
   void unfinishedWriteOfTheWholePrefixCanAddRowsToAnyDirectory() {
-    writeObject("_temporary/0/task_1/day=2027-01-09/0.parquet", "unfinished");
+    writeObject("events/_temporary/0/task_1/day=2027-01-09/0.parquet", "unfinished");
 
     assertThatThrownBy(() -> fixture.openJob(fixture.createRequest(ONE_DAY_SQL)))
         .hasMessageContaining("is not committed");
@@ -177,17 +179,78 @@ class DirectoryPruningTest extends QueryTestBase {
     fixture.runAndCompare(fixture.createRequest(sql), 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) AS n FROM (SELECT 'y' AS note) WHERE note IN (SELECT note FROM notes WHERE day = 2)",
+        "SELECT 'y' AS note FROM notes WHERE day = 2 AND note = 'y'",
+        "SELECT id, 'y' AS note, note || '!' AS loud FROM notes WHERE day = 2",
+        "SELECT note FROM (SELECT *, 'y' AS note FROM notes WHERE day = 2)",
+        "SELECT count(*) AS n FROM notes NATURAL JOIN (SELECT 2 AS id, 'y' AS note) WHERE day = 2",
+        "SELECT id, note FROM notes WHERE day = 2"
+      })
+  void nameBindsToColumnOfAnyExcludedFile(String sql) {
+    fixture.executeSql(
+        "CREATE TABLE notes AS FROM (VALUES (2::BIGINT, NULL, 2::BIGINT), (1, NULL, 1), (3, 'x', 1)) AS v(id, note, day)");
+    fixture.addFile("parquet", "day=1/0.parquet", "SELECT 1::BIGINT AS id");
+    fixture.addFile("parquet", "day=1/1.parquet", "SELECT 3::BIGINT AS id, 'x' AS note");
+    fixture.addFile("parquet", "day=2/0.parquet", "SELECT 2::BIGINT AS id");
+    writeObject("csv/day=1/0.csv", "id\n1\n");
+    writeObject("csv/day=1/1.csv", "id,note\n3,x\n");
+    writeObject("csv/day=2/0.csv", "id\n2\n");
+    writeObject("json/day=1/0.jsonl", "{\"id\": 1}\n{\"id\": 3, \"note\": \"x\"}\n");
+    writeObject("json/day=2/0.jsonl", "{\"id\": 2}\n");
+
+    // The files of a CSV input must have the same columns.
+    assertThatThrownBy(() -> openNotesJob(sql, "csv")).hasMessageContaining("note");
+    for (String format : List.of("parquet", "json")) {
+      Job job = openNotesJob(sql, format);
+      fixture.runJob(job, 1);
+
+      fixture.assertSameRows(job.getTable(), sql);
+      new TableVerifier(fixture.getEnvironment())
+          .verifyTable(job.getTable().getLocation(), null, true)
+          .requireValid();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"month >= '9'", "month IN ('9', '10') AND month >= '9'"})
+  void excludedFileWithoutRowsDoesNotChangeTheDirectoryType(String condition) {
+    for (int month : List.of(2, 9, 10)) {
+      fixture.addFile("sales", "month=" + month + "/0.parquet", "SELECT " + month + " AS id");
+    }
+    fixture.addFile("sales", "month=-/0.parquet", "SELECT 0 AS id WHERE false");
+
+    Job job = fixture.openJob(fixture.createRequest("FROM sales WHERE " + condition));
+    fixture.runJob(job, 1);
+
+    fixture.assertSameRows(
+        job.getTable(), "SELECT unnest([9, 10]) AS id, unnest([9, 10])::BIGINT AS month");
+  }
+
   @Test
   void resumesAfterExcludedFilesChanged() {
     QueryRequest request = fixture.createRequest(ONE_DAY_SQL);
     Job job = fixture.openJob(request);
     fixture.getStore().deleteObjects(List.of(EVENTS.resolve("day=2027-01-01/0.parquet")));
-    writeObject("day=2027-01-03/0.parquet", "replaced");
+    writeObject("events/day=2027-01-03/0.parquet", "replaced");
     assertThat(InputChanges.checkOpenJob(job, request.inputs())).isEmpty();
 
-    writeObject("day=2027-01-02/0.parquet", "replaced");
+    writeObject("events/day=2027-01-02/0.parquet", "replaced");
     assertThatThrownBy(() -> InputChanges.checkOpenJob(job, request.inputs()))
         .hasMessageContaining("since been replaced");
+  }
+
+  private Job openNotesJob(String sql, String format) {
+    return fixture.openJob(
+        QueryRequest.of(
+                "notes",
+                Location.parse("s3://warehouse/test/" + format),
+                sql,
+                Map.of("notes", List.of(INPUTS.resolve(format))))
+            .withCsvOptions(
+                format.equals("csv") ? Map.of("notes", List.of("header=true")) : Map.of()));
   }
 
   private QueryResult inspectJob(Job job, String sql) {
@@ -200,6 +263,6 @@ class DirectoryPruningTest extends QueryTestBase {
   private void writeObject(String path, String content) {
     fixture
         .getStore()
-        .putObject(EVENTS.resolve(path), Payload.of(content.getBytes(UTF_8)), WriteCondition.NONE);
+        .putObject(INPUTS.resolve(path), Payload.of(content.getBytes(UTF_8)), WriteCondition.NONE);
   }
 }

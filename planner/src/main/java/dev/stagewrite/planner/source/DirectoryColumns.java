@@ -13,6 +13,8 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,6 +41,7 @@ public final class DirectoryColumns {
               + "([ T](?<time>[0-9]{2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]{1,6}0{0,3})?)?)(?<offset>Z|[+-][0-9:]{2,5})?)?");
 
   private final List<Location> files;
+  private final Set<String> ignoredDirectories;
   private final Map<String, DirectoryColumn> columnsByFoldedName = new LinkedHashMap<>();
   private final Map<String, Map<String, @Nullable String>> valuesByDirectory =
       new LinkedHashMap<>();
@@ -48,16 +51,22 @@ public final class DirectoryColumns {
 
   /** Infers the columns from the paths of all {@code files} of an input. */
   public DirectoryColumns(List<Location> files) {
-    this(files, name -> false);
+    this(files, Set.of(), name -> false);
   }
 
-  /** As above, but a column whose name satisfies {@code isText} keeps the text of its values. */
-  private DirectoryColumns(List<Location> files, Predicate<String> isText) {
+  /**
+   * As above, but {@code ignoredDirectories} affect no name or type, and a column whose name
+   * satisfies {@code isText} keeps the text of its values.
+   */
+  private DirectoryColumns(
+      List<Location> files, Set<String> ignoredDirectories, Predicate<String> isText) {
     this.files = files;
+    this.ignoredDirectories = ignoredDirectories;
     files.forEach(
         file ->
             valuesByDirectory.computeIfAbsent(
                 getDirectory(file), unused -> HivePath.parseValues(file)));
+    ignoredDirectories.forEach(directory -> valuesByDirectory.put(directory, Map.of()));
     Map<String, String> names = new LinkedHashMap<>();
     Map<String, Set<String>> spellings = new HashMap<>();
     for (Map<String, @Nullable String> values : valuesByDirectory.values()) {
@@ -78,12 +87,67 @@ public final class DirectoryColumns {
     valuesByDirectory.replaceAll((directory, values) -> canonicalizeValues(values));
   }
 
-  /** Infers the columns without {@code emptyFiles}. Those that satisfy {@code isText} are text. */
-  DirectoryColumns inferColumns(Set<Location> emptyFiles, Predicate<String> isText) {
-    return emptyFiles.isEmpty() && getColumns().stream().map(Column::name).noneMatch(isText)
-        ? this
+  /**
+   * Infers the columns from the paths of the files that have rows. Only the lexical classes of the
+   * values decide a type, so {@code isEmpty} is called until each class has one file with rows, and
+   * not at all if the classes agree.
+   */
+  static DirectoryColumns inferWithoutEmptyFiles(
+      List<Location> files, Predicate<Location> isEmpty) {
+    Map<String, List<String>> classesByDirectory = new HashMap<>();
+    Collection<List<Location>> groups =
+        files.stream()
+            .collect(
+                Collectors.groupingBy(
+                    file ->
+                        classesByDirectory.computeIfAbsent(
+                            getDirectory(file), unused -> classifyValues(file))))
+            .values();
+    if (groups.stream()
+            .map(group -> new DirectoryColumns(group.subList(0, 1)).getColumns())
+            .distinct()
+            .count()
+        <= 1) {
+      return new DirectoryColumns(files);
+    }
+    List<List<Location>> emptyGroups =
+        groups.stream().filter(group -> group.stream().allMatch(isEmpty)).toList();
+    return emptyGroups.size() == groups.size()
+        ? new DirectoryColumns(files)
         : new DirectoryColumns(
-            files.stream().filter(file -> !emptyFiles.contains(file)).toList(), isText);
+            files,
+            emptyGroups.stream()
+                .flatMap(List::stream)
+                .map(DirectoryColumns::getDirectory)
+                .collect(Collectors.toSet()),
+            name -> false);
+  }
+
+  /** Returns, for each value in the path of {@code file}, all that {@link #inferColumn} tests. */
+  private static List<String> classifyValues(Location file) {
+    List<String> classes = new ArrayList<>();
+    HivePath.parseValues(file)
+        .forEach(
+            (name, text) -> {
+              classes.add(name);
+              if (text == null || isNullText(text)) {
+                classes.add("null");
+              } else if (PADDED_DIGIT_PATTERN.matcher(text).matches()) {
+                classes.add("padded");
+              } else {
+                classes.add(
+                    inferColumn(name, Set.of(text), /* isText= */ false).type()
+                        + (text.length() == 1 ? " of one character" : ""));
+              }
+            });
+    return classes;
+  }
+
+  /** Returns these columns, of which those that satisfy {@code isText} keep their text. */
+  DirectoryColumns withTextColumns(Predicate<String> isText) {
+    return getColumns().stream().map(Column::name).noneMatch(isText)
+        ? this
+        : new DirectoryColumns(files, ignoredDirectories, isText);
   }
 
   /** Returns the number of files of the input, whether or not they are opened. */

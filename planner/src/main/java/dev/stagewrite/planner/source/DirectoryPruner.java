@@ -5,18 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
-import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ScanSource;
-import dev.stagewrite.sql.syntax.FromItem;
-import dev.stagewrite.sql.syntax.Query;
-import dev.stagewrite.sql.syntax.QueryBody;
-import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlParser;
-import dev.stagewrite.sql.syntax.TableSource;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,8 +24,8 @@ import java.util.function.Function;
 /**
  * Plans a query without opening the directories that its filters exclude. The filters come from the
  * plan, and the plan needs the schema of the files that are read. So it plans on predicted
- * directories, and accepts a plan only if its scans exclude every directory that was not opened
- * (journal/directory-pruning.md).
+ * directories, and accepts a plan only if its scans exclude every directory that was not opened,
+ * and if no column of such a directory could capture a name (journal/directory-pruning.md).
  */
 final class DirectoryPruner {
   private final Environment environment;
@@ -42,12 +37,14 @@ final class DirectoryPruner {
    *
    * @param directories the opened directories, by input name
    * @param scans the distinct conjunctions of filters of each input that the query reads
+   * @param schemas the columns of those inputs, also of tables
    */
   record Pass(
       Map<String, Set<String>> directories,
       Map<String, InputSource> sources,
       JobDefinition job,
-      Map<String, List<List<InputFilter>>> scans) {}
+      Map<String, List<List<InputFilter>>> scans,
+      Map<String, List<Column>> schemas) {}
 
   /** {@code planner} gets a mutable map with a source for each of {@code inputs}. */
   DirectoryPruner(
@@ -62,52 +59,25 @@ final class DirectoryPruner {
   /** Plans {@code sql}, which must stay within the sandbox. */
   Pass planQuery(Engine engine, String sql) {
     Pass pass = planPredictedDirectories(engine, sql);
-    boolean excludesDirectories =
-        inputs.entrySet().stream()
-            .anyMatch(
-                input ->
-                    !input
-                        .getValue()
-                        .listDirectories()
-                        .equals(pass.directories().get(input.getKey())));
-    return excludesDirectories
-            && mayDependOnOtherColumns(SqlParser.parseQuery(engine, sql), pass.sources())
-        ? planDirectories(pass.directories(), /* readsOtherSchemas= */ true)
-        : pass;
-  }
-
-  /**
-   * Returns whether a column that only excluded files have could change the meaning of {@code
-   * query}. Without it, a subquery's name binds to an outer table, and a natural join loses a key.
-   */
-  private static boolean mayDependOnOtherColumns(Query query, Map<String, InputSource> sources) {
-    return query.hasNode(
-            TableSource.JoinedTables.class,
-            join -> join.matching() == TableSource.JoinedTables.Matching.NATURAL)
-        || query.findNodes(QueryBody.Select.class).stream()
-            .flatMap(select -> select.findNodes(Query.class).stream())
-            .anyMatch(
-                subquery ->
-                    subquery.hasNode(
-                        QueryBody.Select.class, select -> hasUnknownName(select, sources)));
-  }
-
-  /** Returns whether an unqualified name in {@code select} is no column of its own inputs. */
-  private static boolean hasUnknownName(QueryBody.Select select, Map<String, InputSource> sources) {
-    Set<String> columnNames = new HashSet<>();
-    for (FromItem item : select.from().listTables()) {
-      if (item.source() instanceof TableSource.NamedTable table
-          && sources.containsKey(table.getName())) {
-        requireNonNull(sources.get(table.getName()))
-            .getColumns()
-            .forEach(column -> columnNames.add(SqlTypes.foldName(column.name())));
-      }
+    Set<String> completeNames = new HashSet<>();
+    // The added columns of one input can change the plan, so the others are checked again.
+    while (completeNames.addAll(listCapturingInputs(engine, sql, pass, completeNames))) {
+      pass = planDirectories(pass.directories(), completeNames);
     }
-    return select.findOwnNodes(SqlExpression.ColumnReference.class).stream()
-        .anyMatch(
-            reference ->
-                reference.path().size() == 1
-                    && !columnNames.contains(SqlTypes.foldName(reference.getName())));
+    return pass;
+  }
+
+  /** Returns the inputs of which a column that only excluded files have could capture a name. */
+  private List<String> listCapturingInputs(
+      Engine engine, String sql, Pass pass, Set<String> completeNames) {
+    return inputs.entrySet().stream()
+        .filter(
+            input ->
+                !input.getValue().listDirectories().equals(pass.directories().get(input.getKey())))
+        .map(Map.Entry::getKey)
+        .filter(name -> !completeNames.contains(name) && pass.schemas().containsKey(name))
+        .filter(name -> NameCaptureChecker.mayCaptureName(engine, sql, pass.schemas(), name))
+        .toList();
   }
 
   private Pass planPredictedDirectories(Engine engine, String sql) {
@@ -125,7 +95,7 @@ final class DirectoryPruner {
                     : input.listDirectories()));
     Pass pass;
     try {
-      pass = runPass(directories, /* readsOtherSchemas= */ false);
+      pass = runPass(directories, Set.of());
       if (listNeededDirectories(pass).equals(directories)) {
         return pass;
       }
@@ -136,21 +106,22 @@ final class DirectoryPruner {
               directories.put(name, input.isPartitioned() ? Set.of() : input.listDirectories()));
       pass = retryWithOtherSchemas(directories, e);
     }
-    return planDirectories(listNeededDirectories(pass), /* readsOtherSchemas= */ false);
+    return planDirectories(listNeededDirectories(pass), Set.of());
   }
 
   /** Other files can change a type, and so a filter. The directories only grow, so this ends. */
-  private Pass planDirectories(Map<String, Set<String>> directories, boolean readsOtherSchemas) {
+  private Pass planDirectories(Map<String, Set<String>> directories, Set<String> completeNames) {
     Pass pass;
     try {
-      pass = runPass(directories, readsOtherSchemas);
+      pass = runPass(directories, completeNames);
     } catch (StagewriteException e) {
       // The query may name a column that only excluded files have, which is NULL in the others.
       pass = retryWithOtherSchemas(directories, e);
     }
     Map<String, Set<String>> needed = listNeededDirectories(pass);
-    needed.forEach((name, set) -> set.addAll(requireNonNull(directories.get(name))));
-    return needed.equals(directories) ? pass : planDirectories(needed, readsOtherSchemas);
+    Map<String, Set<String>> opened = pass.directories();
+    needed.forEach((name, set) -> set.addAll(requireNonNull(opened.get(name))));
+    return needed.equals(opened) ? pass : planDirectories(needed, completeNames);
   }
 
   private Pass retryWithOtherSchemas(
@@ -160,13 +131,22 @@ final class DirectoryPruner {
       throw failure;
     }
     try {
-      return runPass(directories, /* readsOtherSchemas= */ true);
+      return runPass(directories, inputs.keySet());
     } catch (StagewriteException e) {
       throw FileSources.isOutage(e) ? e : failure;
     }
   }
 
-  private Pass runPass(Map<String, Set<String>> directories, boolean readsOtherSchemas) {
+  /** The inputs {@code completeNames} get the columns of their excluded files too. */
+  private Pass runPass(Map<String, Set<String>> selections, Set<String> completeNames) {
+    Map<String, Set<String>> directories = new HashMap<>(selections);
+    inputs.forEach(
+        (name, input) -> {
+          // The columns of a text input come from a sample of all of its opened files.
+          if (completeNames.contains(name) && input.isText()) {
+            directories.put(name, input.listDirectories());
+          }
+        });
     Map<String, InputSource> sources = new ConcurrentSkipListMap<>();
     environment
         .parallelism()
@@ -179,11 +159,14 @@ final class DirectoryPruner {
                     input
                         .getValue()
                         .openDirectories(
-                            requireNonNull(directories.get(input.getKey())), readsOtherSchemas)));
+                            requireNonNull(directories.get(input.getKey())),
+                            completeNames.contains(input.getKey()))));
     JobDefinition job = planner.apply(new TreeMap<>(sources));
     QueryPlan plan = QueryPlan.parsePlan(job.producer());
     Map<String, List<List<InputFilter>>> scans = new HashMap<>();
+    Map<String, List<Column>> schemas = new HashMap<>();
     for (PinnedInput input : plan.inputs()) {
+      schemas.put(input.name(), input.columns());
       List<List<InputFilter>> filters =
           plan.stages().stream()
               .flatMap(stage -> stage.listScans().stream())
@@ -194,7 +177,7 @@ final class DirectoryPruner {
       // Without a scan, nothing proves that a directory is excluded.
       scans.put(input.name(), filters.isEmpty() ? List.of(List.of()) : filters);
     }
-    return new Pass(directories, sources, job, scans);
+    return new Pass(directories, sources, job, scans, schemas);
   }
 
   private Map<String, Set<String>> listNeededDirectories(Pass pass) {

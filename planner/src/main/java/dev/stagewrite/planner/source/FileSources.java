@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Column;
+import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueRange;
@@ -37,11 +38,14 @@ final class FileSources {
         DirectoryColumns directories, List<ObjectInfo> files, List<ObjectInfo> schemaFiles);
   }
 
-  FileSources(FileListing listing, Opener opener) {
+  FileSources(Environment environment, FileListing listing, Opener opener) {
     this.listing = listing;
     this.opener = opener;
     List<Location> locations = listing.listLocations();
-    directoryColumns = new DirectoryColumns(locations);
+    directoryColumns =
+        isText()
+            ? new DirectoryColumns(locations)
+            : ParquetSource.inferDirectoryColumns(environment, locations, listing.files());
     locations.forEach(
         file -> locationsByDirectory.putIfAbsent(DirectoryColumns.getDirectory(file), file));
   }
@@ -55,6 +59,7 @@ final class FileSources {
       TextSettings textSettings,
       ReadOptions parquetOptions) {
     return new FileSources(
+        environment,
         listing,
         (directories, files, schemaFiles) ->
             textSettings
@@ -84,6 +89,11 @@ final class FileSources {
     return locationsByDirectory.keySet();
   }
 
+  boolean isText() {
+    return listing.files().stream()
+        .anyMatch(file -> TextFormat.Kind.findKind(file.location()).isPresent());
+  }
+
   /** Returns whether a filter could exclude some directories by their names. */
   boolean isPartitioned() {
     return locationsByDirectory.size() > 1 && !getDirectoryColumns().isEmpty();
@@ -105,7 +115,8 @@ final class FileSources {
    * Opens the files of {@code directories}. A source needs a schema, so an empty set stands for the
    * last file that can be read.
    *
-   * @param readsOtherSchemas whether one file of each other directory adds its columns
+   * @param readsOtherSchemas whether the readable Parquet files of the other directories add their
+   *     columns
    */
   InputSource openDirectories(Set<String> directories, boolean readsOtherSchemas) {
     Predicate<Location> isSelected =
@@ -115,26 +126,28 @@ final class FileSources {
         throw StagewriteException.ofInvalidInput("%s", problem.message());
       }
     }
-    List<ObjectInfo> otherFiles =
-        listing.files().stream()
-            .filter(
-                file ->
-                    !isSelected.test(file.location())
-                        && file.location()
-                            .equals(
-                                locationsByDirectory.get(
-                                    DirectoryColumns.getDirectory(file.location()))))
-            .toList();
-    List<ObjectInfo> schemaFiles = readsOtherSchemas ? otherFiles : List.of();
+    List<ObjectInfo> schemaFiles =
+        readsOtherSchemas
+            ? listing.files().stream().filter(file -> !isSelected.test(file.location())).toList()
+            : List.of();
     if (!directories.isEmpty()) {
       return opener.openFiles(
           directoryColumns,
           listing.files().stream().filter(file -> isSelected.test(file.location())).toList(),
           schemaFiles);
     }
-    for (int index = otherFiles.size() - 1; ; index--) {
+    List<ObjectInfo> firstFiles =
+        listing.files().stream()
+            .filter(
+                file ->
+                    file.location()
+                        .equals(
+                            locationsByDirectory.get(
+                                DirectoryColumns.getDirectory(file.location()))))
+            .toList();
+    for (int index = firstFiles.size() - 1; ; index--) {
       try {
-        return opener.openFiles(directoryColumns, List.of(otherFiles.get(index)), schemaFiles);
+        return opener.openFiles(directoryColumns, List.of(firstFiles.get(index)), schemaFiles);
       } catch (StagewriteException e) {
         if (index == 0 || isOutage(e)) {
           throw e;
@@ -150,8 +163,7 @@ final class FileSources {
 
   /**
    * Returns the directories in which a row can satisfy all filters of one of {@code scans}. Only
-   * the partition columns of {@code source} count: a stored column may contradict its directory. A
-   * file without rows can give such a column another type, and so other values, than the listing.
+   * the partition columns of {@code source} count: a stored column may contradict its directory.
    */
   Set<String> selectDirectories(InputSource source, List<List<InputFilter>> scans) {
     List<String> partitionNames = source.getPartitionColumns();

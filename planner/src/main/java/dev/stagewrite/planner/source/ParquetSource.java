@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parquet files with ETags. Every footer is read, so that all batches get one schema. */
@@ -62,7 +63,8 @@ public final class ParquetSource implements InputSource {
         environment,
         name,
         locations,
-        new DirectoryColumns(objects.stream().map(ObjectInfo::location).toList()),
+        inferDirectoryColumns(
+            environment, objects.stream().map(ObjectInfo::location).toList(), objects),
         objects,
         List.of(),
         options);
@@ -84,9 +86,9 @@ public final class ParquetSource implements InputSource {
     FooterSummarizer summarizer = new FooterSummarizer(environment);
     List<DescribedFile> allFiles = summarizer.describeFiles(objects);
     files = new ArrayList<>(allFiles);
-    Set<Location> emptyFiles = new HashSet<>();
+
     if (allFiles.stream().anyMatch(file -> file.rowCount() > 0)) {
-      files.removeIf(file -> file.rowCount() == 0 && emptyFiles.add(file.file().location()));
+      files.removeIf(file -> file.rowCount() == 0);
     }
     List<MergedSchema.StoredColumn> storedColumns = listStoredColumns(allFiles);
     addCompatibleColumns(
@@ -102,7 +104,25 @@ public final class ParquetSource implements InputSource {
         schema.addProblem(column.name(), problem);
       }
     }
-    addDirectoryColumns(directories, emptyFiles, options);
+    addDirectoryColumns(directories, options);
+  }
+
+  /**
+   * Infers the columns of {@code locations}. One that is not a readable file among {@code objects}
+   * is taken to have rows.
+   */
+  static DirectoryColumns inferDirectoryColumns(
+      Environment environment, List<Location> locations, List<ObjectInfo> objects) {
+    Map<Location, ObjectInfo> objectsByLocation = new HashMap<>();
+    objects.forEach(object -> objectsByLocation.put(object.location(), object));
+    FooterSummarizer summarizer = new FooterSummarizer(environment);
+    return DirectoryColumns.inferWithoutEmptyFiles(
+        locations,
+        location ->
+            summarizer
+                .describeReadableFiles(Stream.ofNullable(objectsByLocation.get(location)).toList())
+                .stream()
+                .anyMatch(file -> file.rowCount() == 0));
   }
 
   /**
@@ -182,15 +202,13 @@ public final class ParquetSource implements InputSource {
   }
 
   /** A column that any file stores keeps its type, to which the directory's text is cast. */
-  private void addDirectoryColumns(
-      DirectoryColumns inferred, Set<Location> emptyFiles, ReadOptions options) {
+  private void addDirectoryColumns(DirectoryColumns inferred, ReadOptions options) {
     Set<String> storedNames =
         getColumns().stream()
             .map(column -> SqlTypes.foldName(column.name()))
             .collect(Collectors.toSet());
     Predicate<String> isStored = column -> storedNames.contains(SqlTypes.foldName(column));
-    DirectoryColumns directories =
-        inferred.inferColumns(emptyFiles, isStored.or(options.isTextDirectory()));
+    DirectoryColumns directories = inferred.withTextColumns(isStored.or(options.isTextDirectory()));
     Map<String, Column> inputColumns = new HashMap<>();
     for (Column column : directories.getColumns()) {
       inputColumns.put(column.name(), schema.addColumn(column));

@@ -71,7 +71,7 @@ public final class UnprunedInputs {
       if (FileSources.isOutage(e)) {
         throw e;
       }
-      return selected;
+      return files.openDirectories(readDirectories, /* readsOtherSchemas= */ true);
     }
   }
 
@@ -161,6 +161,7 @@ public final class UnprunedInputs {
                                     + ".parquet")));
     return rows.isPresent()
         ? new FileSources(
+            environment,
             listing,
             (directories, files, schemaFiles) ->
                 new ParquetSource(
