@@ -28,10 +28,10 @@ public final class ExchangeFetcher implements AutoCloseable {
   /** How long a fetch is kept for the next attempt of its batch, which may run elsewhere. */
   public static final Duration RETENTION = Duration.ofMinutes(5);
 
-  private record FetchKey(ExchangeSource source, ExchangeRange range) {}
+  private record FetchKey(int stageIndex, ExchangeSource source, ExchangeRange range) {}
 
   private final Job job;
-  private final ExchangeIndex index;
+
   private final Path scratchRoot;
   private final CopyLocator locator;
   private final Cache<FetchKey, PartialFetch> retainedFetches =
@@ -43,29 +43,29 @@ public final class ExchangeFetcher implements AutoCloseable {
           .build();
 
   /** Keeps files that do not fit in memory below {@code scratchRoot}. */
-  public ExchangeFetcher(Job job, ExchangeIndex index, Path scratchRoot) {
+  public ExchangeFetcher(Job job, Path scratchRoot) {
     this.locator = new CopyLocator(job);
     this.job = job;
-    this.index = index;
+
     this.scratchRoot = scratchRoot;
   }
 
   /**
-   * Fetches and verifies the segments that hold {@code range}, with about one request for each
-   * worker. {@code checkCancellation} runs before each request and may throw.
+   * Fetches and verifies the segments of {@code output} that hold {@code range}, with about one
+   * request for each worker. {@code checkCancellation} runs before each request and may throw.
    *
    * @throws ExchangeLostException after it has tried all objects, so that it names every lost one.
    *     The next call for {@code range} fetches only those.
    */
   public FetchedExchange fetchRange(
-      ExchangeSource source, ExchangeRange range, Runnable checkCancellation) {
-    FetchKey key = new FetchKey(source, range);
+      OutputHandle output, ExchangeSource source, ExchangeRange range, Runnable checkCancellation) {
+    FetchKey key = new FetchKey(output.stageIndex, source, range);
     try {
       PartialFetch retained = retainedFetches.asMap().remove(key);
       if (retained != null) {
         return completeFetch(key, retained, checkCancellation);
       }
-      List<ObjectRange> objects = index.findSegments(source.producerStage(), source.mode(), range);
+      List<ObjectRange> objects = output.findSegments(source.mode(), range);
       checkSize(source, objects);
       return objects.isEmpty()
           ? FetchedExchange.EMPTY
@@ -106,10 +106,7 @@ public final class ExchangeFetcher implements AutoCloseable {
         }
         failures.putAll(
             fetch.readCopies(
-                job.getTable(),
-                job.getExchangeOwner(key.source().producerStage()),
-                copies,
-                checkCancellation));
+                job.getTable(), job.getExchangeOwner(key.stageIndex()), copies, checkCancellation));
         locator.addLosses(failures.keySet());
       }
     } catch (IOException | RuntimeException e) {
@@ -126,7 +123,7 @@ public final class ExchangeFetcher implements AutoCloseable {
         "The exchange data of "
             + lostIndexes.size()
             + " batches of stage "
-            + key.source().producerStage()
+            + key.stageIndex()
             + " is lost: "
             + failures.values().iterator().next(),
         lostIndexes,

@@ -15,11 +15,9 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.plan.ExchangeRange;
-import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.ReadMode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * Records never change, so every copy has the same content, and a lost or damaged one is built
  * again. Thread-safe.
  */
-public final class ExchangeIndex {
+final class ExchangeIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeIndex.class);
   private static final int GROUP_SIZE = 256;
   private static final int MAXIMUM_INLINE_TABLE_BYTES = 64 << 10;
@@ -47,12 +45,20 @@ public final class ExchangeIndex {
   /** Building a group of thousands of partitions takes about 50 MB of heap. */
   private static final int GROUP_CONCURRENCY = 4;
 
+  /** A merge batch needs only the groups of its producers, so a worker need not keep them all. */
+  private static final long CACHE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private final JobStages stages;
   private final Job job;
   private final int groupSize;
   private final int maximumInlineBytes;
   private final Cache<GroupKey, IndexGroup> groups =
-      Caffeine.newBuilder().initialCapacity(1024).executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .initialCapacity(1024)
+          .maximumWeight(CACHE_LIMIT_BYTES)
+          .<GroupKey, IndexGroup>weigher((key, group) -> group.estimateHeapBytes())
+          .executor(Runnable::run)
+          .build();
   private final Map<GroupKey, Map<Integer, Fragment>> reportedFragments = new ConcurrentHashMap<>();
 
   private final Map<GroupKey, CompletableFuture<Void>> backgroundWrites = new ConcurrentHashMap<>();
@@ -60,7 +66,7 @@ public final class ExchangeIndex {
   private record GroupKey(int stageIndex, int groupIndex) {}
 
   /** Creates an index that has read nothing yet. */
-  public ExchangeIndex(JobStages stages) {
+  ExchangeIndex(JobStages stages) {
     this(stages, GROUP_SIZE, MAXIMUM_INLINE_TABLE_BYTES);
   }
 
@@ -75,13 +81,9 @@ public final class ExchangeIndex {
    * Keeps a batch's record until its group is complete, and then stores the group in the
    * background.
    */
-  public void addFragment(Fragment fragment) {
+  void addFragment(Fragment fragment) {
     int stageIndex = job.getPlan().getStageIndex(fragment.batchIndex());
-    if (!(stages.getPlan().stages().get(stageIndex).sink() instanceof ExchangeSink)
-        || job.getKnownBatchCount(stageIndex).isEmpty()
-        || fragment.stageGeneration() != job.getGeneration(stageIndex)) {
-      return;
-    }
+
     GroupKey key =
         new GroupKey(
             stageIndex, (fragment.batchIndex() - getFirstBatchIndex(stageIndex)) / groupSize);
@@ -103,7 +105,7 @@ public final class ExchangeIndex {
    * Waits for the groups that are being stored in the background, which readers would otherwise
    * build again.
    */
-  public void awaitWrites() {
+  void awaitWrites() {
     backgroundWrites.values().forEach(CompletableFuture::join);
   }
 
@@ -118,41 +120,13 @@ public final class ExchangeIndex {
     }
   }
 
-  /** Returns the sizes of a stage's output, or throws FRAGMENTS_MISSING. */
-  public ExchangeSizes measureStage(int stageIndex) {
-    int batchCount = stages.readBatchCount(stageIndex);
-    List<IndexGroup> stageGroups =
-        getParallelism()
-            .limitTo(GROUP_CONCURRENCY)
-            .map(listGroups(stageIndex, ExchangeRange.ofAll(batchCount)), this::getGroup);
-    long[] partitionBytes =
-        new long[((ExchangeSink) stages.readDecision(stageIndex).plan().sink()).partitionCount()];
-    for (IndexGroup group : stageGroups) {
-      // The rows of a hot key compress well, but take as long as others.
-      double rowBytes =
-          (double) Arrays.stream(group.sizes()).sum()
-              / (double) Math.max(1, Arrays.stream(group.rowCounts()).sum());
-      for (int index = 0; index < group.sizes().length; index++) {
-        partitionBytes[index % partitionBytes.length] +=
-            Math.max(group.sizes()[index], (long) (rowBytes * (double) group.rowCounts()[index]));
-      }
-    }
-    List<IndexGroup.Producer> producers =
-        stageGroups.stream().flatMap(group -> group.producers().stream()).toList();
-    return new ExchangeSizes(
-        producers.stream().mapToLong(IndexGroup.Producer::sizeBytes).toArray(),
-        partitionBytes,
-        producers.stream().mapToLong(IndexGroup.Producer::rowCount).sum(),
-        producers.stream().mapToLong(IndexGroup.Producer::decodedBytes).sum(),
-        range -> {
-          long[] sizes = new long[batchCount];
-          findSegments(stageIndex, ReadMode.PARTITIONED, range)
-              .forEach(
-                  object ->
-                      sizes[object.batchIndex() - getFirstBatchIndex(stageIndex)] =
-                          object.sumSizeBytes());
-          return sizes;
-        });
+  /** Returns all groups of a stage, or throws FRAGMENTS_MISSING. */
+  List<IndexGroup> readGroups(int stageIndex) {
+    return getParallelism()
+        .limitTo(GROUP_CONCURRENCY)
+        .map(
+            listGroups(stageIndex, ExchangeRange.ofAll(stages.readBatchCount(stageIndex))),
+            this::getGroup);
   }
 
   /**
@@ -187,7 +161,7 @@ public final class ExchangeIndex {
     if (firstRow == endRow) {
       return List.of();
     }
-    List<List<Segment>> segments;
+    List<SegmentList> segments;
     try {
       segments =
           group.readSegments(job.getTable().getStore(), getTableLocation(key), firstRow, endRow);

@@ -11,6 +11,7 @@ import java.util.function.Function;
  * @param partitionBytes the stored size of each exchange partition, or that of as many average rows
  *     if that is larger
  * @param decodedBytes the size of all rows in DuckDB's vectors
+ * @param readCount the number of objects that the reader of one partition reads
  * @param rangeSizes returns for each producer batch the stored size of a range of partitions
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -19,7 +20,24 @@ public record ExchangeSizes(
     long[] partitionBytes,
     long rowCount,
     long decodedBytes,
+    long readCount,
     Function<ExchangeRange, long[]> rangeSizes) {
+  /** Creates the sizes of an exchange whose readers read every producer that has rows. */
+  public ExchangeSizes(
+      long[] producerBytes,
+      long[] partitionBytes,
+      long rowCount,
+      long decodedBytes,
+      Function<ExchangeRange, long[]> rangeSizes) {
+    this(
+        producerBytes,
+        partitionBytes,
+        rowCount,
+        decodedBytes,
+        Arrays.stream(producerBytes).filter(bytes -> bytes > 0).count(),
+        rangeSizes);
+  }
+
   /** Returns the stored size of all rows. */
   public long sumSizeBytes() {
     return Arrays.stream(producerBytes).sum();

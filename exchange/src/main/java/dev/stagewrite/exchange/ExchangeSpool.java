@@ -99,10 +99,10 @@ final class ExchangeSpool implements AutoCloseable {
   }
 
   /** Returns one segment for each partition that has rows. */
-  List<Segment> describePartitions(int partitionCount) {
+  List<Segment> describePartitions(PartitionWindow window) {
     List<Segment> segments = new ArrayList<>();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      addSegment(segments, partition, runs, partition);
+    for (int partition = 0; partition < window.countPartitions(); partition++) {
+      addSegment(segments, window.first() + partition, runs, partition);
     }
     return segments;
   }

@@ -11,6 +11,7 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.exchange.block.BlockWriter;
 import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.exchange.block.RowType;
+import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeRange;
 import dev.stagewrite.plan.ExchangeSink;
@@ -48,25 +49,45 @@ public final class ExchangeWriter implements AutoCloseable {
   private static final long MAXIMUM_IN_MEMORY_BYTES = MemoryBudget.MACHINE_BYTES / 16;
 
   private final ExchangeSink sink;
+  private final PartitionWindow window;
   private final double minimumCompressionRatio;
   private final boolean isOrdered;
   private final long bufferBytes;
   private final ExchangeSpool spool;
-  private BlockWriter.KeyReader keyReader = BlockWriter.KeyReader.HASHES;
+  private BlockWriter.KeyReader keyReader;
   private @Nullable BlockWriter blocks;
 
   /** Creates a writer that uses about {@code heapLimitBytes} of the heap, and files beyond that. */
   public ExchangeWriter(StagePlan stage, ScratchSpace scratchSpace, long heapLimitBytes) {
-    this(stage, scratchSpace, heapLimitBytes, /* isConfinedToMachine= */ false);
+    this(
+        stage,
+        BatchDescription.EMPTY,
+        scratchSpace,
+        heapLimitBytes,
+        /* isConfinedToMachine= */ false);
   }
 
-  /** Creates a writer, which compresses less if no other machine will read its object. */
+  /**
+   * Creates the writer of {@code batch}, which compresses less if no other machine will read its
+   * object.
+   */
   public ExchangeWriter(
       StagePlan stage,
+      BatchDescription batch,
       ScratchSpace scratchSpace,
       long heapLimitBytes,
       boolean isConfinedToMachine) {
     sink = (ExchangeSink) stage.sink();
+    window =
+        stage
+            .findMergedSource()
+            .map(
+                source ->
+                    PartitionWindow.of(
+                        requireNonNull(batch.ranges().get(source.viewName())),
+                        sink.partitionCount()))
+            .orElse(PartitionWindow.ofAll(sink.partitionCount()));
+    keyReader = window.createHashReader();
     // One batch may read all of an exchange without keys, up to a limit on its stored size.
     minimumCompressionRatio =
         isConfinedToMachine
@@ -143,8 +164,7 @@ public final class ExchangeWriter implements AutoCloseable {
     RangePartitioning ranges = sink.ranges();
     if (ranges != null) {
       keyReader =
-          new RangeRouter(
-              engine.query(ranges.quantilesSql(), row -> row.getString(1)), sink.partitionCount());
+          new RangeRouter(engine.query(ranges.quantilesSql(), row -> row.getString(1)), window);
     }
   }
 
@@ -155,7 +175,7 @@ public final class ExchangeWriter implements AutoCloseable {
   public void writeRows(ResultStream query, RowType rowType, @Nullable KeyFilter keyFilter) {
     if (blocks == null) {
       blocks =
-          new BlockWriter(rowType, sink.partitionCount(), bufferBytes, isOrdered, spool::addRun);
+          new BlockWriter(rowType, window.countPartitions(), bufferBytes, isOrdered, spool::addRun);
       blocks.setMinimumCompressionRatio(minimumCompressionRatio);
     }
     blocks.setKeyReader(keyReader);
@@ -175,10 +195,10 @@ public final class ExchangeWriter implements AutoCloseable {
       // Another attempt's output can replace a segment only if it puts the same rows there.
       List<Segment> segments =
           hasKeys || !isOrdered
-              ? spool.describePartitions(sink.partitionCount())
+              ? spool.describePartitions(window)
               : spool.describeSequence(SEQUENCE_SEGMENT_BYTES);
       return new ExchangeFile(
-          spool.mergeRuns(sink.partitionCount()),
+          spool.mergeRuns(window.countPartitions()),
           segments.stream().mapToLong(Segment::rowCount).sum(),
           ExchangeOutput.of(
               hasKeys ? sink.partitionCount() : segments.size(),

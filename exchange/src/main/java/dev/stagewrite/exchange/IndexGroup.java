@@ -35,6 +35,9 @@ record IndexGroup(
 
   private static final int ENTRY_BYTES = Short.BYTES + 3 * Long.BYTES + Integer.BYTES;
 
+  /** The heap of a {@link Producer} with its location. */
+  private static final int PRODUCER_BYTES = 320;
+
   /**
    * What one batch wrote. {@code location} is null if it had no rows, or its record has the {@code
    * content}.
@@ -105,6 +108,16 @@ record IndexGroup(
     return (int) checksum.getValue();
   }
 
+  int estimateHeapBytes() {
+    return producers.stream()
+            .mapToInt(
+                producer ->
+                    PRODUCER_BYTES + (producer.content() == null ? 0 : producer.content().length))
+            .sum()
+        + sizes.length * (2 * Long.BYTES + Integer.BYTES)
+        + (table == null ? 0 : table.length);
+  }
+
   IndexGroup withoutTable() {
     return new IndexGroup(producers, sizes, rowCounts, rowOffsets, null);
   }
@@ -113,7 +126,7 @@ record IndexGroup(
    * Returns for each producer its segments with indexes from {@code firstRow} to before {@code
    * endRow}.
    */
-  List<List<Segment>> readSegments(
+  List<SegmentList> readSegments(
       ObjectStore store, Location tableLocation, int firstRow, int endRow) {
     int start = rowOffsets[firstRow];
     int length = rowOffsets[endRow] - start;
@@ -121,8 +134,7 @@ record IndexGroup(
         table != null
             ? ByteBuffer.wrap(table).slice(start, length)
             : ByteBuffer.wrap(store.readBytes(tableLocation, null, start, length));
-    List<List<Segment>> segments =
-        Stream.<List<Segment>>generate(ArrayList::new).limit(producers.size()).toList();
+    List<SegmentList> segments = Stream.generate(SegmentList::new).limit(producers.size()).toList();
     for (int row = firstRow; row < endRow; row++) {
       int end = rowOffsets[row + 1] - Integer.BYTES;
       ByteBuffer entries = rows.slice(rowOffsets[row] - start, end - rowOffsets[row]);

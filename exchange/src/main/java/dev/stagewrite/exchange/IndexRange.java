@@ -3,6 +3,7 @@ package dev.stagewrite.exchange;
 import dev.stagewrite.plan.ExchangeRange;
 import dev.stagewrite.plan.ReadMode;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The segment indexes from {@code first} to before {@code end}. */
 record IndexRange(int first, int end) {
@@ -18,6 +19,6 @@ record IndexRange(int first, int end) {
   List<Segment> selectSegments(List<Segment> segments) {
     return segments.stream()
         .filter(segment -> segment.index() >= first && segment.index() < end)
-        .toList();
+        .collect(Collectors.toCollection(SegmentList::new));
   }
 }

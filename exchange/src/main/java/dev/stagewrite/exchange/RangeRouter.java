@@ -35,14 +35,19 @@ final class RangeRouter implements BlockWriter.KeyReader {
 
   private int tieCount;
 
-  RangeRouter(List<String> hexQuantiles, int partitionCount) {
-    bounds = new byte[hexQuantiles.isEmpty() ? 0 : partitionCount - 1][];
+  /** Creates a router for keys that lie between the outer bounds of {@code window}. */
+  RangeRouter(List<String> hexQuantiles, PartitionWindow window) {
+    bounds = new byte[hexQuantiles.isEmpty() ? 0 : window.countPartitions() - 1][];
     Arrays.setAll(
         bounds,
         index ->
             HexFormat.of()
                 .parseHex(
-                    hexQuantiles.get((int) ((index + 1L) * hexQuantiles.size() / partitionCount))));
+                    hexQuantiles.get(
+                        (int)
+                            ((window.first() + index + 1L)
+                                * hexQuantiles.size()
+                                / window.totalCount()))));
     int maximumBoundLength = Arrays.stream(bounds).mapToInt(bound -> bound.length).max().orElse(0);
     maximumKeyLength = maximumBoundLength + Long.BYTES;
     int wordCount =
@@ -58,8 +63,7 @@ final class RangeRouter implements BlockWriter.KeyReader {
                 >>> Byte.SIZE;
       }
     }
-    partitionPositions = new long[partitionCount];
-    Arrays.setAll(partitionPositions, index -> ((((long) index << 32) / partitionCount) + 1) << 32);
+    partitionPositions = window.listPositions();
   }
 
   @Override

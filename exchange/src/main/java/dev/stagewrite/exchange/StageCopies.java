@@ -5,6 +5,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.JobStages;
+import dev.stagewrite.plan.StageKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,10 @@ public record StageCopies(
       return NONE;
     }
     return new StageCopies(
-        new ExchangeIndex(stages).readLocations(stageIndex, missingOffsets),
+        // Merged objects are replicated, and have no index.
+        stages.getPlan().stages().get(stageIndex).kind() == StageKind.MERGE
+            ? Map.of()
+            : new ExchangeIndex(stages).readLocations(stageIndex, missingOffsets),
         LocationHint.listReplacements(job, stageIndex));
   }
 }

@@ -13,6 +13,7 @@ import dev.stagewrite.exchange.block.BlockFile;
 import dev.stagewrite.exchange.block.BlockScanFunction;
 import dev.stagewrite.exchange.block.RowType;
 import dev.stagewrite.exchange.block.SortedRows;
+import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.Reproducibility;
@@ -367,6 +368,7 @@ class BlockRoundTripTest {
       ExchangeWriter writer =
           new ExchangeWriter(
               new StagePlan(sql, "", List.of(), sink, 0, 0, reproducibility, true, StageHints.NONE),
+              BatchDescription.EMPTY,
               scratchSpace,
               300_000,
               isConfinedToMachine);

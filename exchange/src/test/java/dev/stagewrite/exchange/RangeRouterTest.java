@@ -45,7 +45,7 @@ class RangeRouterTest {
   }
 
   private static List<Integer> routeKeys(ResultStream query, List<String> quantiles) {
-    RangeRouter router = new RangeRouter(quantiles, quantiles.size());
+    RangeRouter router = new RangeRouter(quantiles, PartitionWindow.ofAll(quantiles.size()));
     List<Integer> partitions = new ArrayList<>();
     query.readChunks(
         (vectors, rowCount) -> {

@@ -7,6 +7,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.exchange.ExchangeLostException;
 import dev.stagewrite.input.fetch.FetchedInput;
 import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StageSource;
 import java.io.UncheckedIOException;
@@ -136,7 +137,11 @@ public final class Batch implements RunnableBatch {
       return runner.getFetcher().fetchShared(source, this::checkNotCancelled);
     }
     BatchSource fetched =
-        runner.getFetcher().fetchSource(source, task.description(), this::checkNotCancelled);
+        task.getStage().findMergedSource().filter(source::equals).isPresent()
+            ? runner
+                .getFetcher()
+                .fetchUnmerged((ExchangeSource) source, task.description(), this::checkNotCancelled)
+            : runner.getFetcher().fetchSource(source, task.description(), this::checkNotCancelled);
     ownedSources.add(fetched);
     return fetched;
   }

@@ -225,6 +225,7 @@ public final class BatchRunner implements AutoCloseable {
             task,
             new ExchangeWriter(
                 stage,
+                task.description(),
                 scratchSpace,
                 memoryPool.getEncoderHeapBytes(),
                 job.getTable().getEnvironment().exchange().isConfinedToMachine()),

@@ -4,6 +4,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StageDecision;
+import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.TableSink;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,9 @@ record BatchTask(
   /** Returns whether the batch can run in several passes, each over a part of its key hashes. */
   boolean isDivisible() {
 
-    // Every pass would repeat the rows of a scan.
-    return description.splits().isEmpty()
+    // Every pass would repeat the rows of a scan. A merge batch has no hash table.
+    return getStage().kind() != StageKind.MERGE
+        && description.splits().isEmpty()
         && getStage().listExchanges(ReadMode.PARTITIONED).stream()
             .anyMatch(source -> description.ranges().containsKey(source.viewName()));
   }

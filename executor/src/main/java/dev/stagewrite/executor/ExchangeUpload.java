@@ -2,7 +2,9 @@ package dev.stagewrite.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
@@ -19,6 +21,7 @@ import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.exchange.block.RowType;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.Reproducibility;
+import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,14 @@ final class ExchangeUpload implements BatchSink {
   @Override
   public void finishOutput(long inputRowCount) {
     file = writer.finishFile(isUnreduced);
+    if (task.getStage().kind() == StageKind.MERGE && file.rowCount() != inputRowCount) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Merge batch %d read %d rows, but wrote %d",
+          task.batchIndex(),
+          inputRowCount,
+          file.rowCount());
+    }
     if (task.getStage().hints().unreducedSql() != null && !isUnreduced) {
       reductions.addMeasurement(task.stageIndex(), inputRowCount, file.rowCount());
     } else if (isUnreduced) {

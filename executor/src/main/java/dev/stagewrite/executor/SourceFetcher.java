@@ -2,8 +2,9 @@ package dev.stagewrite.executor;
 
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.exchange.ExchangeFetcher;
-import dev.stagewrite.exchange.ExchangeIndex;
+import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.FetchedExchange;
+import dev.stagewrite.exchange.OutputHandle;
 import dev.stagewrite.exchange.block.SortedRows;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.InputFetcher;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * once, and kept until this fetcher is closed. Thread-safe.
  */
 final class SourceFetcher implements AutoCloseable {
-  private final JobStages stages;
+  private final ExchangeOutputs outputs;
   private final QueryPlan plan;
   private final JoinFilterEvaluator joinFilters;
 
@@ -64,14 +65,14 @@ final class SourceFetcher implements AutoCloseable {
 
     this.sortHeapBytes = sortHeapBytes;
     Job job = stages.getJob();
-    this.stages = stages;
+    this.outputs = new ExchangeOutputs(stages);
     this.joinFilters =
         new JoinFilterEvaluator(engines, job.getTable().getEnvironment().parallelism().executor());
     this.plan = stages.getPlan();
 
     this.inputFetcher =
         new InputFetcher(job.getTable().getEnvironment(), scratchRoot, job::getAttachment);
-    this.exchangeFetcher = new ExchangeFetcher(job, new ExchangeIndex(stages), scratchRoot);
+    this.exchangeFetcher = new ExchangeFetcher(job, scratchRoot);
   }
 
   boolean isEvaluatingJoinFilter() {
@@ -126,23 +127,39 @@ final class SourceFetcher implements AutoCloseable {
         batch.splits().getOrDefault(scan.viewName(), BatchInput.of(List.of())));
   }
 
+  /** Returns the rows that {@code batch} of a merge stage combines. The caller closes them. */
+  BatchSource fetchUnmerged(
+      ExchangeSource source, BatchDescription batch, Runnable checkCancellation) {
+    return fetchOutput(
+        outputs.getUnmergedOutput(source.producerStage()), source, batch, checkCancellation);
+  }
+
   private BatchSource fetchExchange(
       ExchangeSource source, BatchDescription batch, Runnable checkCancellation) {
+    return fetchOutput(
+        outputs.resolveOutput(source.producerStage()), source, batch, checkCancellation);
+  }
+
+  private BatchSource fetchOutput(
+      OutputHandle output,
+      ExchangeSource source,
+      BatchDescription batch,
+      Runnable checkCancellation) {
     if (source.mode() == ReadMode.BY_SPLIT) {
       // The plan has the partitions, but only the producer's stage record has its batch count.
       Map<String, ExchangeRange> ranges = new HashMap<>(batch.ranges());
       ranges.computeIfPresent(
-          source.viewName(),
-          (view, range) -> range.withProducerCount(stages.readBatchCount(source.producerStage())));
-      return fetchExchange(
+          source.viewName(), (view, range) -> range.withProducerCount(output.readProducerCount()));
+      return fetchOutput(
+          output,
           new ExchangeSource(source.viewName(), source.producerStage(), ReadMode.PARTITIONED),
           new BatchDescription(batch.splits(), ranges),
           checkCancellation);
     }
-    ExchangeSink sink = stages.readSink(source);
+    ExchangeSink sink = output.readSink();
     ExchangeRange range =
         source.mode() == ReadMode.WHOLE
-            ? ExchangeRange.ofAll(stages.readBatchCount(source.producerStage()))
+            ? ExchangeRange.ofAll(output.readProducerCount())
             : batch.ranges().get(source.viewName());
     if (range == null) {
       return new ExchangeScan(
@@ -157,7 +174,7 @@ final class SourceFetcher implements AutoCloseable {
         plan,
         source,
         sink,
-        exchangeFetcher.fetchRange(source, range, checkCancellation),
+        exchangeFetcher.fetchRange(output, source, range, checkCancellation),
         range,
         new SortedRows(sortHeapBytes));
   }

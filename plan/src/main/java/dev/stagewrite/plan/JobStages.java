@@ -39,7 +39,7 @@ public final class JobStages {
   /** Returns how a stage runs, or throws FRAGMENTS_MISSING while it has no record. */
   public StageDecision readDecision(int stageIndex) {
     if (job.getPlan().stages().get(stageIndex).batchCount() != null) {
-      return new StageDecision(plan.stages().get(stageIndex), stageIndex, List.of(), null);
+      return StageDecision.of(plan.stages().get(stageIndex), stageIndex, List.of(), null);
     }
     StageRecord record =
         job.findStageRecord(stageIndex).orElseThrow(() -> createUndecidedException(stageIndex));
@@ -51,11 +51,11 @@ public final class JobStages {
                   record.producer(),
                   StageDecision.class,
                   job.getStageLayout(index).getStageRecord());
-          StageChecker.checkStage(
-              index, decision.plan(), plan.stages()::get, decision.exchangeBatches());
+          List<BatchDescription> batches = List.copyOf(decision.listExchangeBatches());
+          StageChecker.checkStage(index, decision.plan(), plan.stages()::get, batches);
           // The batches of a correction that read files may share the partitions of their keys.
-          if (decision.exchangeBatches().stream().allMatch(batch -> batch.splits().isEmpty())) {
-            BatchTiling.checkStoredExchanges(decision.plan(), decision.exchangeBatches());
+          if (batches.stream().allMatch(batch -> batch.splits().isEmpty())) {
+            BatchTiling.checkStoredExchanges(decision.plan(), batches);
           }
           return decision;
         });
@@ -93,9 +93,14 @@ public final class JobStages {
     return job.findBatchCount(stageIndex).orElseThrow(() -> createUndecidedException(stageIndex));
   }
 
-  /** Returns the sink that {@code source} reads. */
-  public ExchangeSink readSink(ExchangeSource source) {
-    return (ExchangeSink) readDecision(source.producerStage()).plan().sink();
+  /**
+   * Returns the stage whose objects the consumers of {@code producerStage} read: its merge stage,
+   * if that has batches (rule 30). Throws FRAGMENTS_MISSING while that stage has no record.
+   */
+  public int resolveProducer(int producerStage) {
+    return plan.hasMergeStage(producerStage) && readBatchCount(producerStage + 1) > 0
+        ? producerStage + 1
+        : producerStage;
   }
 
   /**
@@ -109,7 +114,7 @@ public final class JobStages {
     StageDecision decision = readDecision(stageIndex);
     int describedCount = job.getPlan().stages().get(decision.scanStage()).inputCount();
     if (offset >= describedCount) {
-      return decision.exchangeBatches().get(offset - describedCount);
+      return decision.listExchangeBatches().get(offset - describedCount);
     }
     return parseBatch(
         stageIndex,

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,22 @@ public record QueryPlan(
         checks,
         sizing,
         report);
+  }
+
+  /** Returns whether the stage after {@code stageIndex} may merge its exchange. */
+  public boolean hasMergeStage(int stageIndex) {
+    return stageIndex + 1 < stages.size() && stages.get(stageIndex + 1).kind() == StageKind.MERGE;
+  }
+
+  /** Returns the stages that have {@code stageIndex} as a source, except for its merge stage. */
+  public List<Integer> listConsumers(int stageIndex) {
+    return IntStream.range(stageIndex + (hasMergeStage(stageIndex) ? 2 : 1), stages.size())
+        .filter(
+            index ->
+                stages.get(index).listExchanges().stream()
+                    .anyMatch(source -> source.producerStage() == stageIndex))
+        .boxed()
+        .toList();
   }
 
   /** Returns the schema of the input {@code name}. */

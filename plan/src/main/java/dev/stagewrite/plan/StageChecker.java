@@ -1,5 +1,7 @@
 package dev.stagewrite.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class StageChecker {
     checker.checkDistribution();
     checker.checkOrdering(exchangeBatches);
     checker.checkCoverage();
+    checker.checkMerge(exchangeBatches);
   }
 
   private void checkTypes() {
@@ -130,6 +133,40 @@ public final class StageChecker {
         !hasSampledRows || stage.sink() instanceof ExchangeSink,
         "coverage",
         "publishes the rows of a sample");
+  }
+
+  /**
+   * Consumers read merge batches in index order, which must be the order of each key's producers.
+   */
+  private void checkMerge(List<BatchDescription> batches) {
+    ExchangeSource source = stage.findMergedSource().orElse(null);
+    if (source == null) {
+      return;
+    }
+    requireValid(
+        source.producerStage() == stageIndex - 1
+            && stage.reproducibility() == Reproducibility.NONE
+            && stage.sink() instanceof ExchangeSink sink
+            && sink.withPartitionCount(1)
+                .equals(
+                    ((ExchangeSink) getProducer.apply(stageIndex - 1).sink())
+                        .withPartitionCount(1)),
+        "distribution",
+        "does not merge the exchange of the stage before it into replicated objects");
+    int[] nextProducers = null;
+    for (BatchDescription batch : batches) {
+      ExchangeRange range = requireNonNull(batch.ranges().get(source.viewName()));
+      nextProducers = nextProducers == null ? new int[range.partCount()] : nextProducers;
+      boolean isValid =
+          range.partCount() == nextProducers.length
+              && ((ExchangeSink) stage.sink()).partitionCount() % range.partCount() == 0;
+      for (int part = range.firstPart(); isValid && part < range.endPart(); part++) {
+        isValid = nextProducers[part] == range.firstProducer();
+        nextProducers[part] = range.endProducer();
+      }
+      requireValid(
+          isValid, "ordering", "has a merge batch that is out of order, or divides a partition");
+    }
   }
 
   private void requireValid(boolean isValid, String checkName, String reason) {

@@ -6,6 +6,11 @@ public enum StageKind {
   OPERATORS,
   /** As {@link #OPERATORS}, but it estimates quantiles, so it may omit parts of its scans. */
   SAMPLE,
+  /**
+   * Returns the rows of the stage before it, which it combines into fewer and replicated objects.
+   * If it has batches, the consumers of that stage read it instead (rule 30).
+   */
+  MERGE,
   /** The user's whole query, in one batch. */
   UNDIVIDED,
   /** Any other SQL, such as that of a correction. It may contain text of the user. */

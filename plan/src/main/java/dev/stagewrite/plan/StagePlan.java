@@ -3,6 +3,7 @@ package dev.stagewrite.plan;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -85,6 +86,11 @@ public record StagePlan(
   /** Returns the sources that read another stage in {@code mode}. */
   public List<ExchangeSource> listExchanges(ReadMode mode) {
     return listExchanges().stream().filter(source -> source.mode() == mode).toList();
+  }
+
+  /** Returns the source whose rows a stage of the kind MERGE returns. */
+  public Optional<ExchangeSource> findMergedSource() {
+    return kind == StageKind.MERGE ? Optional.of(listExchanges().get(0)) : Optional.empty();
   }
 
   /** Returns the same stage with another sink. */

@@ -36,11 +36,13 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
         : enlargeBatches(goalBytes);
   }
 
-  /** Returns batches that are few enough for each consumer to read from all of them. */
+  /** Returns batches whose output is large enough for large reads. */
   List<BatchDescription> combineForExchange() {
+    long largestBytes = batches.stream().mapToLong(BatchDescription::sumSizeBytes).max().orElse(0);
+    // A combined batch exceeds its goal by up to half of its last part.
     return enlargeBatches(
-        Math.max(
-            (double) sumInputBytes() / ScanDivider.MAXIMUM_PRODUCER_COUNT,
+        Math.min(
+            (double) BatchSizer.MAXIMUM_BATCH_BYTES - largestBytes / 2.0,
             chooseBatchBytes(
                 ExchangeSizer.chooseProducerOutputBytes(stage.estimatedOutputBytes()))));
   }

@@ -294,14 +294,16 @@ public final class QueryPlanner {
         statement,
         inputs,
         new ExpressionFactory(engine),
-        new ScanDivider(environment, createSizing(request)));
+        new ScanDivider(
+            environment, createSizing(request), !Boolean.FALSE.equals(request.isAdaptive())));
   }
 
   private SizingSettings createSizing(QueryRequest request) {
     return new SizingSettings(
         slotCount,
         request.batchSizeBytes(),
-        Objects.requireNonNullElse(request.broadcastLimitBytes(), DEFAULT_BROADCAST_LIMIT_BYTES));
+        Objects.requireNonNullElse(request.broadcastLimitBytes(), DEFAULT_BROADCAST_LIMIT_BYTES),
+        Long.getLong(SizingSettings.SIZE_SCALE_PROPERTY, 1));
   }
 
   private StageGraph planStages(

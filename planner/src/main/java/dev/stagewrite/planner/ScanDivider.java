@@ -50,18 +50,20 @@ final class ScanDivider {
   /** The largest batch that avoids an exchange, as a multiple of the usual size. */
   private static final int MAXIMUM_SKEW = 4;
 
-  /** Every consumer of an exchange sends a request for each of its producer's batches. */
-  static final int MAXIMUM_PRODUCER_COUNT = 9_600;
+  /** Beyond this many producers of an exchange, larger ones keep its index small. */
+  private static final int USUAL_PRODUCER_COUNT = 9_600;
 
   /** Joins and aggregates of more rows miss the processor's caches (journal/stage-planner.md). */
   private static final double KEY_BATCH_ROW_COUNT = 4_000_000;
 
   private final Environment environment;
   private final SizingSettings sizing;
+  private final boolean canMergeExchanges;
   private final Map<Map<String, String>, Optional<KeyDivision>> divisions = new HashMap<>();
   private final Map<String, Integer> batchCounts = new HashMap<>();
 
-  ScanDivider(Environment environment, SizingSettings sizing) {
+  ScanDivider(Environment environment, SizingSettings sizing, boolean canMergeExchanges) {
+    this.canMergeExchanges = canMergeExchanges;
     this.environment = environment;
     this.sizing = sizing;
   }
@@ -124,7 +126,22 @@ final class ScanDivider {
     List<List<InputFile>> batches =
         InputSplitter.splitFiles(files, chooseBatchSize(files, minimumRoundCount));
     long batchCount = batches.size();
-    int count = Math.min(batches.size(), MAXIMUM_PRODUCER_COUNT);
+    long largestBytes =
+        batches.stream()
+            .mapToLong(batch -> BatchInput.of(batch).sumSizeBytes())
+            .max()
+            .orElseThrow();
+    long maximumGroupSize = Math.max(1, BatchSizer.MAXIMUM_BATCH_BYTES / Math.max(1, largestBytes));
+    // Without a merge stage, every consumer reads every producer.
+    int count =
+        (int)
+            Math.min(
+                batchCount,
+                canMergeExchanges
+                    ? Math.max(
+                        Math.max(USUAL_PRODUCER_COUNT, sizing.slotCount()),
+                        (batchCount + maximumGroupSize - 1) / maximumGroupSize)
+                    : USUAL_PRODUCER_COUNT);
     return IntStream.range(0, count)
         .mapToObj(
             index ->

@@ -92,13 +92,18 @@ class ExchangeIndexTest {
   void refusesAWholeSourceAboveTheLimitBeforeReadingIt(@TempDir Path directory) {
     Job job = openJob();
     stageProducer(job, 0);
-    ExchangeFetcher fetcher =
-        new ExchangeFetcher(job, new ExchangeIndex(new JobStages(job), 1, 0), directory);
+    ExchangeFetcher fetcher = new ExchangeFetcher(job, directory);
+    JobStages stages = new JobStages(job);
+    OutputHandle output =
+        new ExchangeOutputs(stages, new ExchangeIndex(stages, 1, 0)).resolveOutput(0);
 
     assertThatThrownBy(
             () ->
                 fetcher.fetchRange(
-                    new ExchangeSource("x", 0, ReadMode.WHOLE), ExchangeRange.ofAll(1), () -> {}))
+                    output,
+                    new ExchangeSource("x", 0, ReadMode.WHOLE),
+                    ExchangeRange.ofAll(1),
+                    () -> {}))
         .hasMessageContaining("the limit is");
   }
 
@@ -158,7 +163,7 @@ class ExchangeIndexTest {
             List.of(
                 StageDefinition.ofFixed(
                     Collections.nCopies(PRODUCER_COUNT, BatchDescription.EMPTY), List.of(), false),
-                StageDefinition.ofAdaptive(List.of(), PARTITION_COUNT, List.of(0), true))));
+                StageDefinition.ofAdaptive(List.of(), 4 * PARTITION_COUNT, List.of(0), true))));
   }
 
   private static StagePlan createStage(List<StageSource> sources, StageSink sink) {

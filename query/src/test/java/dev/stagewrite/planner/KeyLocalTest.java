@@ -179,7 +179,10 @@ class KeyLocalTest extends QueryTestBase {
                     new InputFile(Location.parse("s3://warehouse/" + index), 400_000_000, null))
             .toList();
     List<List<InputFile>> batches =
-        new ScanDivider(fixture.getEnvironment(), new SizingSettings(8, 0L, 0))
+        new ScanDivider(
+                fixture.getEnvironment(),
+                new SizingSettings(8, 0L, 0),
+                /* canMergeExchanges= */ false)
             .splitForExchange(files, 1);
     assertThat(batches).hasSize(9_600);
     assertThat(batches.stream().flatMap(List::stream)).isEqualTo(files);

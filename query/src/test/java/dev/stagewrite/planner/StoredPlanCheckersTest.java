@@ -76,8 +76,7 @@ class StoredPlanCheckersTest extends QueryTestBase {
         new StageRecord(
             1,
             Json.MAPPER.valueToTree(
-                new StageDecision(
-                    stage.withSources(List.of(source, source)), 1, List.of(), null))));
+                StageDecision.of(stage.withSources(List.of(source, source)), 1, List.of(), null))));
 
     assertThatThrownBy(() -> new JobStages(job).readDecision(1)).hasMessageContaining("type check");
   }

@@ -325,7 +325,7 @@ public final class Coordinator
     private void warmUpRecovery(JobKey key) {
       try {
         Job job = Job.load(Table.at(environment, key.table()), key.jobId());
-        backend.loadGraph(job);
+        backend.loadGraph(job, () -> 0);
         Committer committer = new Committer(job);
         committer.prepareCommit();
         job.findFragment(0, null).ifPresent(committer::registerFragment);

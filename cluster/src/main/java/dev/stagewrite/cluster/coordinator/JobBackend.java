@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator needs from the producer of its jobs. Thread-safe. */
@@ -72,10 +73,11 @@ interface JobBackend extends AutoCloseable {
   /** Compares a request with the stored job that has its id. */
   JobComparison compareJob(QueryRequest request);
 
-  default StageGraph loadGraph(Job job) {
+  /** {@code countSlots} returns the number of slots at the time of each decision. */
+  default StageGraph loadGraph(Job job, IntSupplier countSlots) {
     return VerificationBatch.isVerification(job)
         ? new VerificationGraph()
-        : new QueryStageGraph(job);
+        : new QueryStageGraph(job, countSlots);
   }
 
   /**

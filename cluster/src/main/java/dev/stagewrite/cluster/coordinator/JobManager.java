@@ -10,7 +10,6 @@ import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.Scheduler;
-import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobState;
@@ -192,7 +191,7 @@ final class JobManager implements JobService {
   private ManagedJob findOrStartJob(JobSubmission submission, @Nullable ManagedJob staleJob) {
     JobEntry entry = JobEntry.of(submission, context.environment().clock().millis());
     SubmissionKey key = submission.toSubmissionKey();
-    int slotCount = countSlots();
+    int slotCount = context.countSlots();
     synchronized (jobs) {
       ManagedJob resent = submissions.findJob(key).orElse(null);
       if (resent != null) {
@@ -320,7 +319,7 @@ final class JobManager implements JobService {
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
-    return context.backend().explainQuery(request, countSlots());
+    return context.backend().explainQuery(request, context.countSlots());
   }
 
   JobRegistry getRegistry() {
@@ -416,10 +415,6 @@ final class JobManager implements JobService {
     context.scheduler().stopScheduling();
 
     listJobs().forEach(ManagedJob::stopJob);
-  }
-
-  private int countSlots() {
-    return context.scheduler().getWorkers().stream().mapToInt(WorkerStatus::slotCount).sum();
   }
 
   private List<ManagedJob> listJobs() {

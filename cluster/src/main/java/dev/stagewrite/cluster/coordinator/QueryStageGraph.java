@@ -10,6 +10,7 @@ import dev.stagewrite.planner.adaptive.StageResolver;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 
 /** The query stages of a SQL job. */
 final class QueryStageGraph implements JobBackend.StageGraph {
@@ -18,11 +19,11 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   private final StageResolver resolver;
   private final CopyTracker copies;
 
-  QueryStageGraph(Job job) {
+  QueryStageGraph(Job job, IntSupplier countSlots) {
     this.job = job;
     this.plan = QueryPlan.of(job);
     this.copies = new CopyTracker(job);
-    this.resolver = new StageResolver(job);
+    this.resolver = new StageResolver(job, countSlots);
   }
 
   @Override

@@ -95,7 +95,7 @@ final class StageTracker implements JobListener {
     this.unmeasuredMillis = isNew ? 0 : context.environment().clock().millis() - plannedAtMillis;
     this.owner = owner;
     this.lastReportNanos = context.tasks().getNanos();
-    this.graph = context.backend().loadGraph(job);
+    this.graph = context.backend().loadGraph(job, context::countSlots);
     this.committer = new Committer(job);
     this.schedule =
         new JobSchedule(

@@ -6,6 +6,7 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.Scheduler;
+import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
@@ -82,5 +83,9 @@ record TermContext(
       }
       return Optional.of(Failure.of(e));
     }
+  }
+
+  int countSlots() {
+    return scheduler().getWorkers().stream().mapToInt(WorkerStatus::slotCount).sum();
   }
 }

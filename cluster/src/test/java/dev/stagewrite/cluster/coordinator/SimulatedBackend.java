@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +190,7 @@ final class SimulatedBackend implements JobBackend {
   }
 
   @Override
-  public StageGraph loadGraph(Job job) {
+  public StageGraph loadGraph(Job job, IntSupplier countSlots) {
     return new StageGraph() {
       @Override
       public void addFragment(Fragment fragment) {}

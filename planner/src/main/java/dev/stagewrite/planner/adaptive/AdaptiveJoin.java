@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -52,8 +51,7 @@ record AdaptiveJoin(
     List<StagePlan> stages = plan.stages();
     StagePlan probe = stages.get(probeStage);
     List<Integer> consumers =
-        IntStream.range(probeStage + 1, stages.size())
-            .boxed()
+        plan.listConsumers(probeStage).stream()
             .flatMap(
                 index ->
                     stages.get(index).listExchanges().stream()
@@ -86,7 +84,7 @@ record AdaptiveJoin(
   static Optional<AdaptiveJoin> findBroadcastJoin(QueryPlan plan, int joinStage) {
     return plan.stages().get(joinStage).listExchanges(ReadMode.PARTITIONED).stream()
         .flatMap(source -> findByProbe(plan, source.producerStage()).stream())
-        .filter(AdaptiveJoin::canBroadcast)
+        .filter(join -> join.canBroadcast && join.joinStage == joinStage)
         .findFirst();
   }
 

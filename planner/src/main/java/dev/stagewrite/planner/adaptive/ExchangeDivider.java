@@ -34,7 +34,7 @@ final class ExchangeDivider {
   private final List<BatchDescription> batches = new ArrayList<>();
 
   /** The items from {@code first} to before {@code end}. */
-  private record Interval(int first, int end, long sizeBytes) {}
+  record Interval(int first, int end, long sizeBytes) {}
 
   private ExchangeDivider(
       ExchangeSizer sizer, StagePlan stage, Function<ExchangeSource, ExchangeSizes> sizes) {
@@ -88,19 +88,13 @@ final class ExchangeDivider {
     int partCount =
         sources.stream().map(sizes).mapToInt(size -> size.partitionBytes().length).max().orElse(0);
     long[] partBytes = new long[partCount];
-    Arrays.setAll(
-        partBytes,
-        part ->
-            sources.stream()
-                .mapToLong(source -> sumParts(source, part, part + 1, partCount))
-                .sum());
+    for (ExchangeSource source : sources) {
+      long[] partitionBytes = sizes.apply(source).partitionBytes();
+      Arrays.setAll(
+          partBytes, part -> partBytes[part] + sumParts(partitionBytes, part, part + 1, partCount));
+    }
     long totalBytes = Arrays.stream(partBytes).sum();
-    long readCount =
-        sources.stream()
-            .map(sizes)
-            .flatMapToLong(size -> Arrays.stream(size.producerBytes()))
-            .filter(bytes -> bytes > 0)
-            .count();
+    long readCount = sources.stream().map(sizes).mapToLong(ExchangeSizes::readCount).sum();
     int batchCount =
         sizer.chooseBatchCount(
             totalBytes,
@@ -108,11 +102,7 @@ final class ExchangeDivider {
             readCount);
     int targetCount =
         OutputFileSizer.limitBatchCount(
-            sizer.settings(),
-            stage,
-            batchCount,
-            totalBytes,
-            sources.stream().map(sizes).mapToInt(size -> size.producerBytes().length).sum());
+            sizer.settings(), stage, batchCount, totalBytes, (int) readCount);
     int start = batches.size();
     // Uneven partitions can yield a few batches too many, which would take a round of their own.
     for (double growth : List.of(1.0, 1.1, 1.25)) {
@@ -173,7 +163,8 @@ final class ExchangeDivider {
                 parts.first(),
                 parts.end(),
                 partCount,
-                sumParts(source, parts.first(), parts.end(), partCount)));
+                sumParts(
+                    sizes.apply(source).partitionBytes(), parts.first(), parts.end(), partCount)));
       }
       ExchangeSource largest =
           Collections.max(
@@ -233,8 +224,7 @@ final class ExchangeDivider {
     }
   }
 
-  private long sumParts(ExchangeSource source, int firstPart, int endPart, int partCount) {
-    long[] partitionBytes = sizes.apply(source).partitionBytes();
+  private static long sumParts(long[] partitionBytes, int firstPart, int endPart, int partCount) {
     return LongStream.range(firstPart, endPart)
             .map(part -> partitionBytes[(int) (part * partitionBytes.length / partCount)])
             .sum()
@@ -242,7 +232,7 @@ final class ExchangeDivider {
         / partCount;
   }
 
-  private static int countParts(Interval interval, long sizeBytes, double batchBytes) {
+  static int countParts(Interval interval, long sizeBytes, double batchBytes) {
     return interval.end() - interval.first() > 1
         ? 1
         : (int) Math.max(1, Math.round(sizeBytes / batchBytes));
@@ -252,7 +242,7 @@ final class ExchangeDivider {
    * Covers all items with intervals of about {@code targetBytes}. An item of at least one and a
    * half times that size is an interval of its own.
    */
-  private static List<Interval> divideEvenly(long[] itemBytes, double targetBytes) {
+  static List<Interval> divideEvenly(long[] itemBytes, double targetBytes) {
     List<Interval> intervals = new ArrayList<>();
     long remainingBytes = Arrays.stream(itemBytes).sum();
     int first = 0;

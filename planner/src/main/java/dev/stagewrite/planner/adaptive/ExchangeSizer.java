@@ -5,16 +5,25 @@ import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StagePlan;
 
 /** Chooses how many partitions an exchange has, and how many batches read it. */
-public record ExchangeSizer(SizingSettings settings) {
-  /** The most partitions of an exchange, and the most batches into which one is evenly divided. */
-  static final int MAXIMUM_PARTITION_COUNT = 16_384;
+public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
+  /** The most partitions that one producer writes, and for which it buffers rows. */
+  private static final int MAXIMUM_PARTITION_COUNT = 16_384;
+
+  /** An index of this many segments has 3 GB. Only an exchange without a merge stage reaches it. */
+  private static final long MAXIMUM_SEGMENT_COUNT = 100_000_000;
+
+  /** Beyond this many batches, larger ones keep the records of a stage few. */
+  private static final int USUAL_BATCH_COUNT = 16_384;
+
+  /** Keeps the reserved batch indexes of all stages within an integer. */
+  static final int MAXIMUM_BATCH_COUNT = 1 << 21;
 
   private static final long USUAL_BATCH_BYTES = 96_000_000;
 
   /**
-   * The size above which a batch would need too much scratch space, however small its reads are.
+   * Bounds what a loss repeats. An uneven batch has up to 1.5 times this size, so at most 500 MB.
    */
-  private static final long MAXIMUM_BATCH_BYTES = 4_200_000_000L;
+  private static final long MAXIMUM_BATCH_BYTES = 320_000_000;
 
   /** Batches grow until a read of this size remains for each producer. */
   private static final long TARGET_READ_BYTES = 400_000;
@@ -22,7 +31,7 @@ public record ExchangeSizer(SizingSettings settings) {
   /**
    * A request costs as much as processing this many bytes, so smaller reads do not shorten a stage.
    */
-  private static final long MINIMUM_READ_BYTES = 64_000;
+  static final long MINIMUM_READ_BYTES = 64_000;
 
   /** A number of requests that is negligible whatever their size. */
   private static final int NEGLIGIBLE_READ_COUNT = 1024;
@@ -62,6 +71,11 @@ public record ExchangeSizer(SizingSettings settings) {
   /** The partition count above which further ones cost more in small blocks than they balance. */
   private static final int MAXIMUM_SPARE_PARTITION_COUNT = 512;
 
+  /** Creates a sizer for a stage whose batch indexes are not reserved yet. */
+  ExchangeSizer(SizingSettings settings) {
+    this(settings, MAXIMUM_BATCH_COUNT);
+  }
+
   /**
    * Returns the output size for each producer batch at which an exchange of {@code totalBytes} has
    * no small reads.
@@ -70,11 +84,30 @@ public record ExchangeSizer(SizingSettings settings) {
     return Math.max(USUAL_BATCH_BYTES, (long) Math.sqrt((double) totalBytes * TARGET_READ_BYTES));
   }
 
+  /** Returns the number of batches of the maximum size in {@code sizeBytes}. */
+  long chooseMinimumCount(long sizeBytes) {
+    return divideUp(settings.scaleSize(sizeBytes), MAXIMUM_BATCH_BYTES);
+  }
+
+  /**
+   * Returns the number of batches for {@code sizeBytes} if the size of their reads did not matter.
+   */
+  int chooseUnconstrainedCount(long sizeBytes) {
+    int count = chooseBatchCount(sizeBytes, 0, 1);
+    return settings.batchSizeBytes() != null
+        ? count
+        : (int)
+            Math.max(
+                1,
+                Math.min(
+                    count, divideUp(settings.scaleSize(sizeBytes), MINIMUM_OVERLAP_BATCH_BYTES)));
+  }
+
   /**
    * Returns the number of batches for rows of which each batch must make {@code readCount} reads.
    */
   int chooseBatchCount(long storedBytes, long decodedBytes, long readCount) {
-    long sizeBytes = Math.max(storedBytes, decodedBytes / COMPRESSION_RATIO);
+    long sizeBytes = settings.scaleSize(Math.max(storedBytes, decodedBytes / COMPRESSION_RATIO));
     long reads = Math.max(1, readCount);
     Long requestedBytes = settings.batchSizeBytes();
     int slotCount = Math.max(1, settings.slotCount());
@@ -91,7 +124,10 @@ public record ExchangeSizer(SizingSettings settings) {
           divideUp(
               sizeBytes,
               Math.min(
-                  MAXIMUM_BATCH_BYTES, Math.max(USUAL_BATCH_BYTES, reads * TARGET_READ_BYTES)));
+                  MAXIMUM_BATCH_BYTES,
+                  Math.max(
+                      Math.max(USUAL_BATCH_BYTES, sizeBytes / USUAL_BATCH_COUNT),
+                      reads * TARGET_READ_BYTES)));
       long usefulCount =
           Math.min(
               sizeBytes / MINIMUM_BATCH_BYTES,
@@ -109,7 +145,7 @@ public record ExchangeSizer(SizingSettings settings) {
                   ? usefulCount
                   : Math.min(usefulCount / slotCount, roundCount) * slotCount);
     }
-    return (int) Math.max(1, Math.min(MAXIMUM_PARTITION_COUNT, count));
+    return (int) Math.max(1, Math.min(maximumBatchCount, count));
   }
 
   /**
@@ -120,7 +156,7 @@ public record ExchangeSizer(SizingSettings settings) {
     int slotCount = Math.max(1, settings.slotCount());
     if (settings.batchSizeBytes() != null
         || batchCount <= slotCount
-        || batchCount >= Math.min(MAXIMUM_PARTITION_COUNT / 2, OVERLAP_ROUND_COUNT * slotCount)) {
+        || batchCount >= OVERLAP_ROUND_COUNT * slotCount) {
       return 1;
     }
     long minimumBytes = Math.max(MINIMUM_OVERLAP_BATCH_BYTES / 2, readCount * MINIMUM_READ_BYTES);
@@ -128,10 +164,7 @@ public record ExchangeSizer(SizingSettings settings) {
         Math.max(1, Math.min(MAXIMUM_TAIL_FACTOR, storedBytes / batchCount / minimumBytes));
   }
 
-  /**
-   * Returns the partition count of an exchange that may reach {@code sizeBytes}. It is the slot
-   * count times a power of two, so that the partitions of a join's sides have common bounds.
-   */
+  /** Returns the partition count of an exchange that may reach {@code sizeBytes}. */
   int choosePartitionCount(long sizeBytes, long expectedBytes, int producerCount) {
     int batchCount = chooseBatchCount(sizeBytes, 0, producerCount);
     long minimumCount =
@@ -142,14 +175,24 @@ public record ExchangeSizer(SizingSettings settings) {
                     (long) PARTITIONS_PER_BATCH * batchCount,
                     Math.min(MAXIMUM_PASS_PARTITION_COUNT, expectedBytes / PASS_BYTES)),
                 MAXIMUM_SPARE_PARTITION_COUNT));
+    return roundPartitionCount(minimumCount, MAXIMUM_SEGMENT_COUNT / Math.max(1, producerCount));
+  }
+
+  /**
+   * Returns the least count from {@code minimumCount}, or else the greatest up to {@code
+   * maximumCount}, that is the slot count times a power of two. So the partitions of a join's sides
+   * have common bounds.
+   */
+  int roundPartitionCount(long minimumCount, long maximumCount) {
     int count = Math.max(1, settings.slotCount());
     while (count < minimumCount) {
       count *= 2;
     }
-    while (count / 2 >= minimumCount) {
+    while (count > 1
+        && (count / 2 >= minimumCount || count > Math.min(MAXIMUM_PARTITION_COUNT, maximumCount))) {
       count /= 2;
     }
-    return Math.min(MAXIMUM_PARTITION_COUNT, count);
+    return count;
   }
 
   /**

@@ -5,10 +5,10 @@ import dev.stagewrite.exchange.ExchangeSizes;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.BatchTiling;
 import dev.stagewrite.plan.ExchangeSink;
-import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StageChecker;
+import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.TableSink;
 import java.util.ArrayList;
@@ -29,6 +29,16 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
   private static final long MAXIMUM_ESTIMATE_BYTES = 1L << 48;
 
   /**
+   * The batches of each source group for which every stage reserves indexes, whatever its estimate.
+   */
+  private static final int USUAL_RESERVED_COUNT = 16_384;
+
+  /**
+   * A large stage reserves indexes for this multiple of its estimate. Beyond it, its batches grow.
+   */
+  private static final int RESERVATION_MARGIN = 8;
+
+  /**
    * Defines the stages of a job.
    *
    * @param scanBatches for each stage, the batches that read its SPLIT scans; none without such
@@ -39,45 +49,85 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
   public static StageGraph of(
       QueryPlan plan, List<List<BatchDescription>> scanBatches, boolean isAdaptive) {
     StageChecker.checkPlan(plan.stages());
-    ExchangeSizer sizer = new ExchangeSizer(plan.sizing());
+    for (int index = 0; index < plan.stages().size(); index++) {
+      BatchTiling.checkScans(plan.stages().get(index), scanBatches.get(index).stream());
+    }
+    return isAdaptive
+        ? defineAdaptiveStages(MergeStages.insertStages(plan, scanBatches))
+        : defineFixedStages(plan, scanBatches);
+  }
+
+  private static StageGraph defineFixedStages(
+      QueryPlan plan, List<List<BatchDescription>> scanBatches) {
+    ExchangeSizer sizer = new ExchangeSizer(plan.sizing(), USUAL_RESERVED_COUNT);
     List<StagePlan> stagePlans = new ArrayList<>();
     List<StageDefinition> definitions = new ArrayList<>();
     List<ExchangeSizes> estimates = new ArrayList<>();
     for (StagePlan stage : plan.stages()) {
-      List<BatchDescription> described = scanBatches.get(definitions.size());
-      BatchTiling.checkScans(stage, described.stream());
-      List<BatchDescription> batches = new ArrayList<>(described);
+      int index = definitions.size();
+      List<BatchDescription> batches = new ArrayList<>(scanBatches.get(index));
       batches.addAll(
           ExchangeDivider.divideSources(
-              sizer, stage, described.size(), source -> estimates.get(source.producerStage())));
+              sizer, stage, batches.size(), source -> estimates.get(source.producerStage())));
       StagePlan sized =
           sizer.assignPartitionCount(
               stage,
-              batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum(),
+              sumSizeBytes(batches),
               limitEstimate(stage.estimatedOutputBytes()),
               batches.size());
       stagePlans.add(sized);
       estimates.add(estimateSizes(sized, batches.size()));
-      Set<Integer> dependencies =
-          stage.listExchanges().stream()
-              .map(ExchangeSource::producerStage)
-              .collect(Collectors.toCollection(TreeSet::new));
+      definitions.add(
+          StageDefinition.ofFixed(
+              batches,
+              List.copyOf(listDependencies(plan, index)),
+              stage.sink() instanceof TableSink));
+    }
+    return new StageGraph(plan.withStages(stagePlans), definitions);
+  }
+
+  private static StageGraph defineAdaptiveStages(MergeStages graph) {
+    QueryPlan plan = graph.plan();
+    MergePolicy policy = new MergePolicy(new ExchangeSizer(plan.sizing()));
+    int[] batchCounts = graph.estimateBatchCounts();
+    List<StagePlan> stagePlans = new ArrayList<>();
+    List<StageDefinition> definitions = new ArrayList<>();
+    for (StagePlan stage : plan.stages()) {
+      int index = definitions.size();
+      List<BatchDescription> described = graph.scanBatches().get(index);
+      stagePlans.add(
+          stage.kind() == StageKind.MERGE
+              ? stage
+              : policy.assignPartitionCount(
+                  plan,
+                  index,
+                  stage,
+                  new MergePolicy.ProducerSizes(
+                      sumSizeBytes(described) + graph.estimateExchangeBytes(index),
+                      limitEstimate(stage.estimatedOutputBytes()),
+                      batchCounts[index]),
+                  consumer -> graph.scanBatches().get(consumer).size()));
+      Set<Integer> dependencies = listDependencies(plan, index);
       boolean isPublished = stage.sink() instanceof TableSink;
-      int groupCount =
-          stage.listExchanges(ReadMode.SPLIT).size()
-              + Math.min(1, stage.listExchanges(ReadMode.PARTITIONED).size());
-      Optional<AdaptiveJoin> nextJoin = AdaptiveJoin.findByProbe(plan, definitions.size());
-      if (!isAdaptive || (groupCount == 0 && nextJoin.isEmpty())) {
-        definitions.add(StageDefinition.ofFixed(batches, List.copyOf(dependencies), isPublished));
+      Optional<AdaptiveJoin> nextJoin = AdaptiveJoin.findByProbe(plan, index);
+      if (countSourceGroups(stage) == 0 && nextJoin.isEmpty()) {
+        definitions.add(
+            StageDefinition.ofFixed(
+                described.isEmpty() ? List.of(BatchDescription.EMPTY) : described,
+                List.copyOf(dependencies),
+                isPublished));
         continue;
       }
-      nextJoin.ifPresent(join -> dependencies.add(join.buildStage()));
+      nextJoin.ifPresent(join -> dependencies.add(getLastStage(plan, join.buildStage())));
+      long usableCount =
+          Math.min(
+              ExchangeSizer.MAXIMUM_BATCH_COUNT,
+              Math.max(USUAL_RESERVED_COUNT, (long) RESERVATION_MARGIN * batchCounts[index]));
       int reservedCount =
-          Math.max(1, described.size())
-              + groupCount
-                  * ExchangeDivider.MAXIMUM_COUNT_FACTOR
-                  * ExchangeSizer.MAXIMUM_PARTITION_COUNT;
-      AdaptiveJoin ownJoin = AdaptiveJoin.findBroadcastJoin(plan, definitions.size()).orElse(null);
+          Math.toIntExact(
+              Math.max(1, described.size())
+                  + usableCount * countSourceGroups(stage) * ExchangeDivider.MAXIMUM_COUNT_FACTOR);
+      AdaptiveJoin ownJoin = AdaptiveJoin.findBroadcastJoin(plan, index).orElse(null);
       if (ownJoin != null) {
         // This stage may run the batches of the probe stage, over that stage's sources.
         StageDefinition probe = definitions.get(ownJoin.probeStage());
@@ -89,6 +139,39 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
               described, reservedCount, List.copyOf(dependencies), isPublished));
     }
     return new StageGraph(plan.withStages(stagePlans), definitions);
+  }
+
+  /** Returns the most batches at which each source group of {@code stage} may aim. */
+  static int countUsableBatches(StagePlan stage, int reservedCount) {
+    return Math.max(
+        1,
+        reservedCount
+            / Math.max(1, countSourceGroups(stage))
+            / ExchangeDivider.MAXIMUM_COUNT_FACTOR);
+  }
+
+  /** Each SPLIT exchange has batches of its own, and so have the PARTITIONED ones together. */
+  private static int countSourceGroups(StagePlan stage) {
+    return stage.listExchanges(ReadMode.SPLIT).size()
+        + Math.min(1, stage.listExchanges(ReadMode.PARTITIONED).size());
+  }
+
+  /**
+   * A consumer depends only on the merge stage, so that merged objects replace those of the
+   * producer.
+   */
+  private static Set<Integer> listDependencies(QueryPlan plan, int stageIndex) {
+    return plan.stages().get(stageIndex).listExchanges().stream()
+        .map(source -> Math.min(stageIndex - 1, getLastStage(plan, source.producerStage())))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static int getLastStage(QueryPlan plan, int producerStage) {
+    return producerStage + (plan.hasMergeStage(producerStage) ? 1 : 0);
+  }
+
+  private static long sumSizeBytes(List<BatchDescription> batches) {
+    return batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum();
   }
 
   static long limitEstimate(long sizeBytes) {

@@ -3,16 +3,19 @@ package dev.stagewrite.planner.adaptive;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.job.StageRecord;
-import dev.stagewrite.exchange.ExchangeIndex;
+import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.ExchangeSizes;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.JoinFilter;
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StageChecker;
 import dev.stagewrite.plan.StageDecision;
+import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.correction.CorrectionResolver;
 import java.util.ArrayList;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 
 /**
  * Writes the stage records of a job from the measured sizes of their dependencies (rule 12). Any
@@ -28,24 +32,31 @@ import java.util.function.IntPredicate;
 public final class StageResolver {
   private final Job job;
   private final JobStages stages;
-  private final ExchangeIndex index;
-  private final ExchangeSizer sizer;
+  private final ExchangeOutputs outputs;
+  private final IntSupplier countSlots;
   private final CorrectionResolver corrections;
 
-  /** Creates the resolver of a job that has a query. */
+  /** Creates the resolver of a job that has a query, for the slots that it was planned for. */
   public StageResolver(Job job) {
+    this(job, () -> 0);
+  }
+
+  /**
+   * {@code countSlots} returns the current number of slots. While it is 0, the planned one applies.
+   */
+  public StageResolver(Job job, IntSupplier countSlots) {
     this.job = job;
     this.stages = new JobStages(job);
     this.corrections = new CorrectionResolver(stages);
-    this.index = new ExchangeIndex(stages);
-    this.sizer = new ExchangeSizer(stages.getPlan().sizing());
+    this.outputs = new ExchangeOutputs(stages);
+    this.countSlots = countSlots;
   }
 
   /**
    * Takes the record that won a batch, which then need not be read. It does not wait for the store.
    */
   public void addFragment(Fragment fragment) {
-    index.addFragment(fragment);
+    outputs.addFragment(fragment);
   }
 
   /**
@@ -65,7 +76,7 @@ public final class StageResolver {
         resolved.add(stageIndex);
       }
     }
-    index.awaitWrites();
+    outputs.awaitWrites();
     return resolved;
   }
 
@@ -75,7 +86,7 @@ public final class StageResolver {
    */
   public int resolveStage(int stageIndex) {
     int batchCount = job.findBatchCount(stageIndex).orElseGet(() -> createRecord(stageIndex));
-    index.awaitWrites();
+    outputs.awaitWrites();
     return batchCount;
   }
 
@@ -96,6 +107,11 @@ public final class StageResolver {
   private StageRecord decideStage(int stageIndex) {
     QueryPlan plan = stages.getPlan();
     StagePlan stage = plan.stages().get(stageIndex);
+    if (stage.kind() == StageKind.MERGE) {
+      StageDecision decision =
+          MergeDivider.decideStage(createSizer(stageIndex, stage), stages, outputs, stageIndex);
+      return createCheckedRecord(stageIndex, decision.listExchangeBatches().size(), decision);
+    }
     int scanStage = stageIndex;
     AdaptiveJoin ownJoin = AdaptiveJoin.findBroadcastJoin(plan, stageIndex).orElse(null);
     if (ownJoin != null && stages.readBatchCount(ownJoin.probeStage()) == 0) {
@@ -107,10 +123,10 @@ public final class StageResolver {
     Map<Integer, ExchangeSizes> sizes = new HashMap<>();
     List<BatchDescription> batches =
         ExchangeDivider.divideSources(
-            sizer,
+            createSizer(stageIndex, stage),
             stage,
             scanBatchCount,
-            source -> sizes.computeIfAbsent(source.producerStage(), index::measureStage));
+            source -> sizes.computeIfAbsent(source.producerStage(), this::measureStage));
     int batchCount = scanBatchCount + batches.size();
     long inputBytes =
         batches.stream().mapToLong(BatchDescription::sumSizeBytes).sum()
@@ -121,11 +137,20 @@ public final class StageResolver {
                 ((double) stage.estimatedOutputBytes()
                     * inputBytes
                     / Math.max(1, stage.estimatedInputBytes())));
-    stage = sizer.assignPartitionCount(stage, inputBytes, outputBytes, batchCount);
+    // Partition counts derive from the planned slot count, so that the sides of a join have common
+    // bounds.
+    stage =
+        new MergePolicy(new ExchangeSizer(plan.sizing()))
+            .assignPartitionCount(
+                plan,
+                stageIndex,
+                stage,
+                new MergePolicy.ProducerSizes(inputBytes, outputBytes, batchCount),
+                index -> job.getPlan().stages().get(index).inputCount());
     Integer keyFilterStage = null;
     AdaptiveJoin nextJoin = AdaptiveJoin.findByProbe(plan, stageIndex).orElse(null);
     if (nextJoin != null) {
-      ExchangeSizes build = index.measureStage(nextJoin.buildStage());
+      ExchangeSizes build = measureStage(nextJoin.buildStage());
       if (nextJoin.shouldBroadcast(plan, stage, build, outputBytes, batchCount)) {
         batchCount = 0;
       } else if (nextJoin.shouldFilter(plan.sizing(), build, outputBytes)) {
@@ -141,10 +166,30 @@ public final class StageResolver {
                 stage, (ExchangeSink) plan.stages().get(nextJoin.buildStage()).sink());
       }
     }
-    // A stored record is final, so a defect must be found before it is written.
-    StageChecker.checkStage(stageIndex, stage, plan.stages()::get, batches);
-    return new StageRecord(
-        batchCount,
-        Json.MAPPER.valueToTree(new StageDecision(stage, scanStage, batches, keyFilterStage)));
+    return createCheckedRecord(
+        stageIndex, batchCount, StageDecision.of(stage, scanStage, batches, keyFilterStage));
+  }
+
+  /** A stored record is final, so a defect must be found before it is written. */
+  private StageRecord createCheckedRecord(int stageIndex, int batchCount, StageDecision decision) {
+    StageChecker.checkStage(
+        stageIndex,
+        decision.plan(),
+        stages.getPlan().stages()::get,
+        decision.listExchangeBatches());
+    return new StageRecord(batchCount, Json.MAPPER.valueToTree(decision));
+  }
+
+  private ExchangeSizes measureStage(int stageIndex) {
+    return outputs.resolveOutput(stageIndex).measureRows();
+  }
+
+  private ExchangeSizer createSizer(int stageIndex, StagePlan stage) {
+    SizingSettings planned = stages.getPlan().sizing();
+    int slotCount = countSlots.getAsInt();
+    Stage stored = job.getPlan().stages().get(stageIndex);
+    return new ExchangeSizer(
+        slotCount > 0 ? planned.withSlotCount(slotCount) : planned,
+        StageGraph.countUsableBatches(stage, stored.reservedBatchCount() - stored.inputCount()));
   }
 }

@@ -109,7 +109,7 @@ public final class CorrectionResolver {
     return Optional.of(
         new StageRecord(
             batches.size(),
-            Json.MAPPER.valueToTree(new StageDecision(plan, stageIndex, batches, null))));
+            Json.MAPPER.valueToTree(StageDecision.of(plan, stageIndex, batches, null))));
   }
 
   private List<BatchDescription> divideWithBroadcast(

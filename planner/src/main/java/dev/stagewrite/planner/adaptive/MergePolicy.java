@@ -1,0 +1,184 @@
+package dev.stagewrite.planner.adaptive;
+
+import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.StagePlan;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Decides whether an exchange is merged, and the shapes of its two levels. Its sizes are estimates
+ * while a job is planned, and measurements later (journal/merge-stage.md).
+ */
+record MergePolicy(ExchangeSizer sizer) {
+  /**
+   * From this size a job runs long enough to lose workers, and batches of the maximum size cannot
+   * read 200 KB from each producer.
+   */
+  private static final long DURABLE_EXCHANGE_BYTES = 500_000_000_000L;
+
+  /** Bounds the index groups and the ranges that one batch holds on its heap. */
+  static final int MAXIMUM_READ_COUNT = 8192;
+
+  /** This many reads of a stage cost less than a further stage, whatever their size. */
+  private static final long NEGLIGIBLE_READ_COUNT = 1_000_000;
+
+  /** The segments of an exchange that may stay direct. Their index has 120 MB. */
+  private static final long MAXIMUM_SEGMENT_COUNT = 4_000_000;
+
+  /** A consumer's read, which may go to the store, costs as much as this many from a worker. */
+  private static final double STORE_READ_COST = 16;
+
+  /** More coarse partitions leave a producer's blocks few rows, and enlarge the index. */
+  private static final int MAXIMUM_COARSE_COUNT = 1200;
+
+  /**
+   * A size estimate is taken to be too low by at most this factor, beyond which a merge corrects
+   * it.
+   */
+  private static final int ESTIMATE_ERROR_FACTOR = 8;
+
+  /** Lets adjacent partitions be combined into even batches. */
+  private static final int PARTITIONS_PER_READER = 4;
+
+  /** The size of a partition that one pass can process near the CPU cache. */
+  private static final long PASS_BYTES = 2_000_000;
+
+  /** More segments of a merged object would enlarge its record, which each consumer reads. */
+  private static final int MAXIMUM_PASS_SEGMENT_COUNT = 256;
+
+  /** What is known of a stage before it runs. */
+  record ProducerSizes(long inputBytes, long outputBytes, int batchCount) {}
+
+  /** Returns whether {@code readerCount} batches should not read {@code producerCount} directly. */
+  boolean needsMerge(long sizeBytes, int producerCount, int readerCount) {
+    long scaledBytes = sizer.settings().scaleSize(sizeBytes);
+    long readCount = (long) producerCount * readerCount;
+    return scaledBytes >= DURABLE_EXCHANGE_BYTES
+        || producerCount > MAXIMUM_READ_COUNT
+        || (readCount > NEGLIGIBLE_READ_COUNT
+            && scaledBytes / readCount < ExchangeSizer.MINIMUM_READ_BYTES);
+  }
+
+  /**
+   * Returns the number of hash ranges among which merge batches divide a range of producers. It
+   * minimizes the cost of the reads of both levels: each of those ranges costs a read of every
+   * producer, and each range of producers one of every reader.
+   */
+  int chooseHashRangeCount(long sizeBytes, int producerCount, int readerCount) {
+    int batchCount = sizer.chooseUnconstrainedCount(sizeBytes);
+    return (int)
+        Math.max(
+            1,
+            Math.min(
+                batchCount,
+                Math.sqrt(
+                    STORE_READ_COST * readerCount * batchCount / Math.max(1, producerCount))));
+  }
+
+  /**
+   * Returns {@code stage}, which has {@code stageIndex} in {@code plan}, with its partition count.
+   */
+  StagePlan assignPartitionCount(
+      QueryPlan plan,
+      int stageIndex,
+      StagePlan stage,
+      ProducerSizes sizes,
+      IntUnaryOperator getScanBatchCount) {
+    if (!plan.hasMergeStage(stageIndex)
+        || !(stage.sink() instanceof ExchangeSink sink)
+        || sink.keyColumns().isEmpty()) {
+      return sizer.assignPartitionCount(
+          stage, sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount());
+    }
+    int readerCount =
+        countReaders(
+            plan,
+            stageIndex,
+            index -> index == stageIndex ? sizes.outputBytes() : estimateOutputBytes(plan, index),
+            getScanBatchCount);
+    return stage.withSink(
+        sink.withPartitionCount(
+            chooseCoarseCount(
+                sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount(), readerCount)));
+  }
+
+  static long estimateOutputBytes(QueryPlan plan, int stageIndex) {
+    return StageGraph.limitEstimate(plan.stages().get(stageIndex).estimatedOutputBytes());
+  }
+
+  /**
+   * Returns the partition count of a producer that has a merge stage. It follows the estimated
+   * output, since the merge stage can divide partitions that turn out too large.
+   */
+  private int chooseCoarseCount(
+      long inputBytes, long outputBytes, int producerCount, int readerCount) {
+    long maximumBytes =
+        Math.max(outputBytes, Math.min(inputBytes, ESTIMATE_ERROR_FACTOR * outputBytes));
+    // The second term keeps the reads of a far larger output than estimated at a tolerable size.
+    int coarseCount =
+        sizer.roundPartitionCount(
+            Math.max(
+                chooseHashRangeCount(outputBytes, producerCount, readerCount),
+                (long) Math.sqrt(producerCount) / 8),
+            MAXIMUM_COARSE_COUNT);
+    return needsMerge(outputBytes / 2, producerCount, 1)
+        ? coarseCount
+        : Math.max(
+            coarseCount,
+            sizer.roundPartitionCount(
+                sizer.choosePartitionCount(maximumBytes, outputBytes, producerCount),
+                MAXIMUM_SEGMENT_COUNT / Math.max(1, producerCount)));
+  }
+
+  /** Returns the partition count of the merged output, a multiple of {@code coarseCount}. */
+  int chooseFineCount(long sizeBytes, int coarseCount, int hashRangeCount, int readerCount) {
+    long minimumCount =
+        Math.max(
+            (long) PARTITIONS_PER_READER * readerCount,
+            Math.min(
+                sizer.settings().scaleSize(sizeBytes) / PASS_BYTES,
+                (long) MAXIMUM_PASS_SEGMENT_COUNT * hashRangeCount / 2));
+    int count = coarseCount;
+    while (count < minimumCount) {
+      count *= 2;
+    }
+    return count;
+  }
+
+  /**
+   * Returns the most batches that a consumer of {@code producerStage} should have.
+   *
+   * @param getOutputBytes returns the size of a stage's output
+   * @param getScanBatchCount returns the number of batches that the plan describes for a stage
+   */
+  int countReaders(
+      QueryPlan plan,
+      int producerStage,
+      IntToLongFunction getOutputBytes,
+      IntUnaryOperator getScanBatchCount) {
+    int count = 1;
+    for (int consumer : plan.listConsumers(producerStage)) {
+      StagePlan stage = plan.stages().get(consumer);
+      if (stage.listExchanges(ReadMode.BY_SPLIT).stream()
+          .anyMatch(source -> source.producerStage() == producerStage)) {
+        count = Math.max(count, getScanBatchCount.applyAsInt(consumer));
+      }
+      List<Integer> producers =
+          stage.listExchanges(ReadMode.PARTITIONED).stream()
+              .map(ExchangeSource::producerStage)
+              .toList();
+      if (producers.contains(producerStage)) {
+        count =
+            Math.max(
+                count,
+                sizer.chooseUnconstrainedCount(
+                    producers.stream().mapToLong(getOutputBytes::applyAsLong).sum()));
+      }
+    }
+    return count;
+  }
+}
