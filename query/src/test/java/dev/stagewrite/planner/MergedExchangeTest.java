@@ -15,8 +15,8 @@ import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.adaptive.StageResolver;
 import dev.stagewrite.planner.request.QueryRequest;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Conversions;
@@ -94,9 +94,20 @@ class MergedExchangeTest extends QueryTestBase {
             JobRunner.resolveBatches(job, job.getPlan().stages().size() - 1).stream()
                 .flatMap(index -> job.findFragment(index, null).orElseThrow().files().stream())
                 .map(file -> file.metrics().columns().get(0))
-                .flatMap(column -> Stream.of(column.lowerBound(), column.upperBound()))
-                .filter(Objects::nonNull)
-                .map(bound -> Conversions.<Integer>fromByteBuffer(Types.IntegerType.get(), bound))
+                .filter(column -> column.lowerBound() != null)
+                .map(
+                    column ->
+                        Stream.of(column.lowerBound(), column.upperBound())
+                            .map(
+                                bound ->
+                                    Conversions.<Integer>fromByteBuffer(
+                                        Types.IntegerType.get(), bound))
+                            .toList())
+                // The files of one batch are uploaded concurrently.
+                .sorted(
+                    Comparator.<List<Integer>, Integer>comparing(bounds -> bounds.get(0))
+                        .thenComparing(bounds -> bounds.get(1)))
+                .flatMap(List::stream)
                 .toList())
         .hasSizeGreaterThan(4)
         .isSorted();
