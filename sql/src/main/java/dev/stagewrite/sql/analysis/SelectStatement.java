@@ -44,14 +44,7 @@ public final class SelectStatement {
 
   /** Parses and checks {@code text}. Anything but one SELECT is invalid input. */
   public static SelectStatement parse(Engine engine, String text) {
-    if (text.length() > MAXIMUM_LENGTH) {
-      throw StagewriteException.ofInvalidInput(
-          "The SQL has %d characters; the limit is %d", text.length(), MAXIMUM_LENGTH);
-    }
-    if (text.indexOf('\0') >= 0) {
-      throw StagewriteException.ofInvalidInput(
-          "The SQL contains a NUL character; expected UTF-8 text");
-    }
+    checkText(text);
     String sql = text.startsWith("\uFEFF") ? text.substring(1) : text;
     ParsedQuery parsedQuery = SqlParser.parseStatement(engine, sql);
     List<SqlNode> nodes = parsedQuery.getQuery().listNodes();
@@ -106,6 +99,18 @@ public final class SelectStatement {
 
   AnalysisContext toContext(Engine engine, Map<String, List<Column>> inputs) {
     return new AnalysisContext(engine, sql, inputs, parsedQuery);
+  }
+
+  /** Refuses text that is too long, or that DuckDB would read only up to a NUL character. */
+  public static void checkText(String text) {
+    if (text.length() > MAXIMUM_LENGTH) {
+      throw StagewriteException.ofInvalidInput(
+          "The SQL has %d characters; the limit is %d", text.length(), MAXIMUM_LENGTH);
+    }
+    if (text.indexOf('\0') >= 0) {
+      throw StagewriteException.ofInvalidInput(
+          "The SQL contains a NUL character; expected UTF-8 text");
+    }
   }
 
   private static void checkNode(SqlNode node) {

@@ -29,12 +29,7 @@ public final class SqlParser {
    */
   public static ParsedQuery parseStatement(Engine engine, String sql) {
     JsonNode result = serializeSql(engine, sql);
-    // The serializer does not implement other statements. A PIVOT without IN expands to several.
-    Optional<SqlError> error =
-        SqlError.find(result).filter(found -> !found.type().equals("not implemented"));
-    if (error.isPresent()) {
-      throw error.get().toException();
-    }
+    requireValidSyntax(result);
     List<ParsedQuery> statements = readStatements(result).orElse(List.of());
     if (statements.size() != 1) {
       throw StagewriteException.ofInvalidInput(
@@ -49,6 +44,20 @@ public final class SqlParser {
    */
   public static Optional<List<ParsedQuery>> tryParseStatements(Engine engine, String sql) {
     return readStatements(serializeSql(engine, sql));
+  }
+
+  private static void requireValidSyntax(JsonNode result) {
+    // The serializer does not implement other statements. A PIVOT without IN expands to several.
+    Optional<SqlError> error =
+        SqlError.find(result).filter(found -> !found.type().equals("not implemented"));
+    if (error.isPresent()) {
+      throw error.get().toException();
+    }
+  }
+
+  /** Refuses a syntax error in a statement of any type. */
+  public static void checkSyntax(Engine engine, String sql) {
+    requireValidSyntax(serializeSql(engine, sql));
   }
 
   private static Optional<List<ParsedQuery>> readStatements(JsonNode result) {
