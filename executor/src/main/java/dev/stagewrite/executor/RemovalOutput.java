@@ -47,7 +47,7 @@ final class RemovalOutput implements BatchSink {
             sql,
             row ->
                 new Fragment.RemovedFile(
-                    requireNonNull(filesById.get(row.getString(1))), row.getLong(2)))
+                    requireNonNull(filesById.get(row.getString(1))), row.getLong(2), null))
         .forEach(file -> attempt.removeFile(file.location(), file.matchedRowCount()));
   }
 

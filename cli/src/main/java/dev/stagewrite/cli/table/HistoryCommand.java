@@ -2,6 +2,7 @@ package dev.stagewrite.cli.table;
 
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.time.Instant;
 import java.util.Comparator;
@@ -69,7 +70,7 @@ public final class HistoryCommand implements Runnable {
         Instant.ofEpochMilli(snapshot.timestampMillis()).toString(),
         summary.get(TableHead.JOB_ID_PROPERTY),
         summary.get(TableHead.MODE_PROPERTY),
-        findNumber(summary, "total-records"),
+        SnapshotFiles.findLiveRowCount(snapshot),
         findNumber(summary, "added-records"),
         findNumber(summary, "total-data-files"),
         findNumber(summary, "total-files-size"),

@@ -18,6 +18,7 @@ import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.MetadataChecksum;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -25,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -127,7 +129,8 @@ public final class TableCatalog {
                                         snapshot.summary().get(TableHead.JOB_ID_PROPERTY),
                                         snapshot.timestampMillis(),
                                         snapshot.operation(),
-                                        snapshot.summary().get("total-records"),
+                                        Objects.toString(
+                                            SnapshotFiles.findLiveRowCount(snapshot), null),
                                         snapshot.summary().get("total-data-files"))))
                 .sorted(Comparator.comparingLong(Version::version).reversed())
                 .toList(),

@@ -1,5 +1,7 @@
 package dev.stagewrite.core.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
@@ -11,8 +13,10 @@ import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.apache.iceberg.ManifestFile;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,7 @@ record CommitBase(
     JobStateMachine.Observation openState,
     @Nullable TableHead head,
     List<ManifestDescriptor> parentManifests,
-    List<ManifestFile> deleteManifests,
+    List<ManifestDescriptor> deleteManifests,
     ManifestMerger merger) {
   /**
    * Refuses a job that {@code head} already contains (rule 26), and reads the parent's manifest
@@ -63,21 +67,19 @@ record CommitBase(
       reconciler.checkUnpublished(head, job.getPlan().baseVersion());
     }
     Snapshot parent = getParent(job, head);
-    boolean inheritsDeletes =
-        job.getTable().isInCatalog() && job.getPlan().mode() != WriteMode.OVERWRITE;
+    Map<Boolean, List<ManifestDescriptor>> manifests =
+        Stream.ofNullable(parent)
+            .flatMap(
+                found -> SnapshotFiles.readAllManifests(job.getTable().getStore(), found).stream())
+            .filter(manifest -> manifest.countLiveFiles() > 0)
+            .collect(Collectors.partitioningBy(ManifestDescriptor::listsDeleteFiles));
     return new CommitBase(
         openState,
         head,
-        parent == null
+        requireNonNull(manifests.get(false)),
+        job.getPlan().mode() == WriteMode.OVERWRITE
             ? List.of()
-            : SnapshotFiles.readManifestList(job.getTable().getStore(), parent).stream()
-                .filter(manifest -> manifest.countLiveFiles() > 0)
-                .toList(),
-        parent == null || !inheritsDeletes
-            ? List.of()
-            : parent.deleteManifests(job.getTable().getFileIo()).stream()
-                .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
-                .toList(),
+            : requireNonNull(manifests.get(true)),
         new ManifestMerger(job));
   }
 

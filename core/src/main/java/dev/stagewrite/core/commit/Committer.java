@@ -468,6 +468,7 @@ public final class Committer {
       TableUpgrader.prepareFirstUpdate(table, head);
     }
     repeatOldFileChecks(ranges, timer);
+    new StagedFileChecker(job).checkVectors(ranges);
     // No requirement of a catalog's commit covers the properties.
     if (table.isInCatalog() && !listChecks(table.findHead().orElse(null)).equals(checks)) {
       throw StagewriteException.of(

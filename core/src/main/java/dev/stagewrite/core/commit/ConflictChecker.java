@@ -68,21 +68,21 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
       // A changed definition is reported first, because no baseVersion overcomes it.
       DefinitionChecker.reconcileSchema(job, head.metadata());
     }
-    if (plan.readsTable()) {
-      return rewrite == null && head != null && leadsToBase(head, baseVersion, snapshot -> false)
-          ? Optional.empty()
-          : Optional.of("the job read the table");
+    boolean hasSameRows = head != null && leadsToBase(head, baseVersion, snapshot -> false);
+    if (!hasSameRows && (plan.readsTable() || plan.mode() == WriteMode.REFRESH)) {
+      return Optional.of("the job read the table");
     }
     if (rewrite != null) {
-      return new RewriteChecker(job, rewrite, ranges).findConflict(head);
+      return new RewriteChecker(job, rewrite, ranges).findConflict(head, hasSameRows);
+    }
+    if (plan.readsTable()) {
+      return Optional.empty();
     }
     if (plan.mode() == WriteMode.APPEND) {
       return Optional.empty();
     }
     if (plan.mode() == WriteMode.OVERWRITE || head == null) {
-      return head != null && leadsToBase(head, baseVersion, snapshot -> false)
-          ? Optional.empty()
-          : Optional.of("its rows may have changed");
+      return hasSameRows ? Optional.empty() : Optional.of("its rows may have changed");
     }
     Snapshot baseSnapshot = head.findSnapshot(baseVersion).orElse(null);
     if (baseSnapshot == null && baseVersion != 0) {
@@ -123,18 +123,23 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
 
   private boolean hasSameRows(
       PartitionReplacer replacer, @Nullable Snapshot first, @Nullable Snapshot second) {
-    return replacer.hasSameFiles(readManifests(first), readManifests(second))
-        && findDeleteManifests(replacer, first).equals(findDeleteManifests(replacer, second));
+    List<ManifestDescriptor> firstManifests = readManifests(first);
+    List<ManifestDescriptor> secondManifests = readManifests(second);
+    return replacer.hasSameFiles(
+            selectDataManifests(firstManifests), selectDataManifests(secondManifests))
+        && findDeleteManifests(replacer, firstManifests)
+            .equals(findDeleteManifests(replacer, secondManifests));
+  }
+
+  private static List<ManifestDescriptor> selectDataManifests(List<ManifestDescriptor> manifests) {
+    return manifests.stream().filter(manifest -> !manifest.listsDeleteFiles()).toList();
   }
 
   /** Returns the delete manifests that may apply to the job's partitions. */
   private Set<Location> findDeleteManifests(
-      PartitionReplacer replacer, @Nullable Snapshot snapshot) {
-    if (snapshot == null || !job.getTable().isInCatalog()) {
-      return Set.of();
-    }
-    return snapshot.deleteManifests(job.getTable().getFileIo()).stream()
-        .map(manifest -> ManifestDescriptor.of(manifest, manifest.length()))
+      PartitionReplacer replacer, List<ManifestDescriptor> manifests) {
+    return manifests.stream()
+        .filter(ManifestDescriptor::listsDeleteFiles)
         .filter(
             manifest ->
                 manifest.countLiveFiles() > 0
@@ -147,6 +152,6 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
   private List<ManifestDescriptor> readManifests(@Nullable Snapshot snapshot) {
     return snapshot == null
         ? List.of()
-        : SnapshotFiles.readManifestList(job.getTable().getStore(), snapshot);
+        : SnapshotFiles.readAllManifests(job.getTable().getStore(), snapshot);
   }
 }

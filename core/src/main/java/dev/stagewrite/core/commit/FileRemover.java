@@ -1,15 +1,19 @@
 package dev.stagewrite.core.commit;
 
+import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,18 +46,35 @@ final class FileRemover {
     boolean mayOverlap(ManifestDescriptor manifest);
 
     boolean isReplaced(DataFile file);
+
+    /** Returns the new vector of a file that stays. */
+    default Optional<DeletionVector> findVector(DataFile file) {
+      return Optional.empty();
+    }
   }
 
   /** Selects files by their locations. */
-  record LocationSelector(Set<Location> locations) implements Selector {
+  record LocationSelector(Map<Location, Optional<DeletionVector>> vectors) implements Selector {
+    static LocationSelector of(List<Fragment.RemovedFile> changedFiles) {
+      Map<Location, Optional<DeletionVector>> vectors = new HashMap<>();
+      changedFiles.forEach(
+          file -> vectors.put(file.location(), Optional.ofNullable(file.vector())));
+      return new LocationSelector(vectors);
+    }
+
     @Override
     public boolean mayOverlap(ManifestDescriptor manifest) {
-      return !locations.isEmpty();
+      return !vectors.isEmpty();
     }
 
     @Override
     public boolean isReplaced(DataFile file) {
-      return locations.contains(Location.parse(file.location()));
+      return Optional.empty().equals(vectors.get(Location.parse(file.location())));
+    }
+
+    @Override
+    public Optional<DeletionVector> findVector(DataFile file) {
+      return vectors.getOrDefault(Location.parse(file.location()), Optional.empty());
     }
   }
 
@@ -71,6 +92,7 @@ final class FileRemover {
   }
 
   private final Set<String> removedFiles = ConcurrentHashMap.newKeySet();
+  private final Map<DataFile, DeletionVector> vectors = new ConcurrentHashMap<>();
   private final Job job;
   private final Selector selector;
   private final int formatVersion;
@@ -107,11 +129,19 @@ final class FileRemover {
     return removedFiles;
   }
 
+  /** Returns the new vectors of the files that {@link #rewriteManifests} has found. */
+  Map<DataFile, DeletionVector> getVectors() {
+    return vectors;
+  }
+
   private Result rewriteManifest(
       ManifestDescriptor manifest, long snapshotId, long sequenceNumber) {
     Table table = job.getTable();
     PartitionSpec spec = specOfId.apply(manifest.specId());
     ExistingManifest existing = ExistingManifest.read(table, manifest, spec);
+    for (DataFile file : existing.liveFiles()) {
+      selector.findVector(file).ifPresent(vector -> vectors.put(file.copyWithoutStats(), vector));
+    }
     List<DataFile> replacedFiles =
         existing.liveFiles().stream().filter(selector::isReplaced).toList();
     if (replacedFiles.isEmpty()) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.StructLike;
@@ -50,7 +49,7 @@ final class RangeBuilder {
   private final List<Entry> unsortedEntries = new ArrayList<>();
   private final List<ManifestDescriptor> manifests = new ArrayList<>();
   private final Set<List<@Nullable ByteBuffer>> partitions = new LinkedHashSet<>();
-  private final Map<Location, Long> matchedRowCounts = new TreeMap<>();
+  private final List<Fragment.RemovedFile> removedFiles = new ArrayList<>();
   private final Map<Location, byte[]> unwrittenFiles;
   private final AtomicLong jobBufferedBytes;
   private @Nullable ManifestEncoder encoder;
@@ -102,10 +101,7 @@ final class RangeBuilder {
             (long) entries.size() * ENCODED_FILE_BYTES + columnCount * ENCODED_COLUMN_BYTES);
       }
     }
-    fragment
-        .removedFiles()
-        .forEach(
-            file -> matchedRowCounts.merge(file.location(), file.matchedRowCount(), Long::sum));
+    removedFiles.addAll(fragment.removedFiles());
     addedOffsets.set(offset);
     totals = totals.addTotals(StagedTotals.of(job.getPlan(), fragment));
     return true;
@@ -122,8 +118,8 @@ final class RangeBuilder {
             List.copyOf(manifests),
             totals,
             List.copyOf(partitions),
-            matchedRowCounts.entrySet().stream()
-                .map(file -> new Fragment.RemovedFile(file.getKey(), file.getValue()))
+            removedFiles.stream()
+                .sorted(Comparator.comparing(Fragment.RemovedFile::location))
                 .toList()));
   }
 

@@ -1,7 +1,5 @@
 package dev.stagewrite.core.commit;
 
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.BaseFiles;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -9,17 +7,18 @@ import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ColumnBounds;
-import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -32,8 +31,10 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
   /**
    * Returns why the job would not give the same rows if it ran on {@code head}, if there is a
    * reason.
+   *
+   * @param hasSameRows whether only compactions lie between the job's base and {@code head}
    */
-  Optional<String> findConflict(@Nullable TableHead head) {
+  Optional<String> findConflict(@Nullable TableHead head, boolean hasSameRows) {
     if (head != null && job.getPlan().mode() != WriteMode.COMPACT) {
       Optional<String> widenedColumn = findWidenedColumn(head.metadata().schema());
       if (widenedColumn.isPresent()) {
@@ -42,72 +43,43 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
       }
     }
     BaseFiles baseFiles = BaseFiles.read(job);
-    Set<Location> unseenFiles = RangeRecord.collectRemovedFiles(ranges);
+    Set<Location> changedFiles =
+        RangeRecord.listChangedFiles(ranges).stream()
+            .map(Fragment.RemovedFile::location)
+            .collect(Collectors.toSet());
+    Set<Location> unseenFiles = new HashSet<>(changedFiles);
+    if (job.getPlan().mode() == WriteMode.MERGE && !hasSameRows) {
+      // A row that a MERGE leaves unchanged can still have prevented an insert.
+      baseFiles
+          .deleteFilesByDataFile()
+          .keySet()
+          .forEach(path -> unseenFiles.add(Location.parse(path)));
+    }
     List<DataFile> unreadFiles = new ArrayList<>();
     for (FileScanTask task :
         BaseFiles.scanFiles(job.getTable(), head, rewrite, job.getSpec().schema())) {
-      boolean isRemoved = unseenFiles.remove(Location.parse(task.file().location()));
+      Location location = Location.parse(task.file().location());
+      unseenFiles.remove(location);
       if (!baseFiles.containsFile(task)) {
-        if (isRemoved) {
+        if (changedFiles.contains(location)) {
           return Optional.of("the delete files of " + task.file().location() + " changed");
         }
         unreadFiles.add(task.file());
       }
     }
     if (!unseenFiles.isEmpty()) {
+      Location file = Collections.min(unseenFiles);
       return Optional.of(
-          "no longer has " + Collections.min(unseenFiles) + ", which the job replaces");
+          "no longer has %s, which the job %s"
+              .formatted(file, changedFiles.contains(file) ? "replaces" : "read"));
     }
-    if (unreadFiles.isEmpty() || job.getPlan().mode() == WriteMode.COMPACT) {
+    if (unreadFiles.isEmpty() || hasSameRows || job.getPlan().mode() == WriteMode.COMPACT) {
       return Optional.empty();
     }
     return unreadFiles.stream()
         .filter(rewrite.keyFieldIds().isEmpty() ? file -> true : createKeyFilter())
         .findFirst()
         .map(file -> file.location() + " may hold matching rows that the job has not read");
-  }
-
-  /**
-   * Returns the rows that a job deletes or replaces, given the {@code manifests} of its new {@code
-   * version}. It refuses a job that would lose other rows of the files that it removes, or that
-   * names a file which the table lacks.
-   */
-  static long countMatchedRows(
-      Job job,
-      List<RangeRecord> ranges,
-      StagedTotals totals,
-      List<ManifestDescriptor> manifests,
-      long version,
-      boolean hasDeleteFiles) {
-    List<ManifestDescriptor> newManifests =
-        manifests.stream().filter(manifest -> manifest.sequenceNumber() == version).toList();
-    long matchedRowCount =
-        ranges.stream()
-            .flatMap(range -> range.removedFiles().stream())
-            .mapToLong(Fragment.RemovedFile::matchedRowCount)
-            .sum();
-    long keptRowCount =
-        newManifests.stream().mapToLong(ManifestDescriptor::deletedRowCount).sum()
-            - matchedRowCount;
-    long foundFileCount =
-        newManifests.stream().mapToLong(ManifestDescriptor::deletedFileCount).sum();
-    int namedFileCount = RangeRecord.collectRemovedFiles(ranges).size();
-    boolean addsRows =
-        job.getPlan().mode() == WriteMode.UPSERT
-            || job.getPlan().mode() == WriteMode.OVERWRITE_WHERE;
-    if (foundFileCount != namedFileCount
-        || (!hasDeleteFiles && totals.rowCount() < keptRowCount)
-        || (!addsRows && totals.rowCount() > keptRowCount)) {
-      throw StagewriteException.of(
-          ErrorCode.VERIFICATION_MISMATCH,
-          "Commit of job '%s' refused: it removes %d files, of which the table has %d with %d rows to keep, but it staged %d rows",
-          job.getId(),
-          namedFileCount,
-          foundFileCount,
-          keptRowCount,
-          totals.rowCount());
-    }
-    return matchedRowCount;
   }
 
   /**

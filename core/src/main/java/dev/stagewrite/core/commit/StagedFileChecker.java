@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +64,16 @@ final class StagedFileChecker {
           job.getId(),
           Job.RESTART_ADVICE);
     }
+  }
+
+  /** Checks each Puffin file that the job publishes. */
+  void checkVectors(List<RangeRecord> ranges) {
+    Map<Location, Long> sizes = new TreeMap<>();
+    RangeRecord.listChangedFiles(ranges).stream()
+        .flatMap(file -> Stream.ofNullable(file.vector()))
+        .forEach(vector -> sizes.put(vector.location(), vector.sizeBytes()));
+    parallelism.forEach(
+        List.copyOf(sizes.entrySet()), file -> checkFile(file.getKey(), file.getValue()));
   }
 
   void addAdoptedManifest(ManifestDescriptor manifest) {

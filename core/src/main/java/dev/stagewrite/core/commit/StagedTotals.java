@@ -1,7 +1,9 @@
 package dev.stagewrite.core.commit;
 
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.JobPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A number of staged batches, and what they would publish. An intermediate batch counts only in
@@ -17,6 +19,11 @@ public record StagedTotals(int batchCount, long rowCount, long fileCount, long s
         ? new StagedTotals(1, 0, 0, 0)
         : new StagedTotals(
             1, fragment.sumRowCounts(), fragment.files().size(), fragment.sumSizeBytes());
+  }
+
+  CommitResult toResult(String jobId, long version, @Nullable Long removedRowCount) {
+    return new CommitResult(
+        jobId, version, batchCount, rowCount, fileCount, sizeBytes, removedRowCount);
   }
 
   /** Returns the sum of both totals. */

@@ -14,6 +14,7 @@ import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.ManifestListEncoder;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.VersionPointer;
@@ -25,12 +26,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -95,42 +94,39 @@ final class VersionBuilder {
                         .map(manifest -> manifest.assignSnapshot(snapshotId, version)),
                     inherited.manifests().stream())
                 .toList());
+    DeleteManifestEditor.Result deletes =
+        head == null
+            ? DeleteManifestEditor.Result.EMPTY
+            : new DeleteManifestEditor(
+                    job, head.metadata(), editor.getFormatVersion(), snapshotId, version)
+                .editManifests(
+                    base.deleteManifests(), remover.getRemovedFiles(), remover.getVectors());
+    StagedTotals totals =
+        ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
+    RowBalance balance = RowBalance.of(totals, manifests, version, deletes);
     CommitResult result =
-        createResult(job, ranges, base, manifests, version).withContentDigest(contentDigest);
+        totals
+            .toResult(job.getId(), version, countRemovedRows(job, ranges, head, balance))
+            .withContentDigest(contentDigest);
     Snapshot parent = CommitBase.getParent(job, head);
     // A catalog accepts a snapshot without a parent under a used sequence number (rule 20).
     Long parentId =
         parent != null
             ? Long.valueOf(parent.snapshotId())
             : table.isInCatalog() ? Long.valueOf(snapshotId ^ 1) : null;
-    List<FileRemover.Result> deleteRewrites =
-        table
-            .getEnvironment()
-            .parallelism()
-            .map(
-                base.deleteManifests(),
-                manifest ->
-                    new DeleteFileRemover(
-                            job,
-                            Objects.requireNonNull(head).metadata(),
-                            editor.getFormatVersion(),
-                            snapshotId,
-                            version)
-                        .carryManifest(manifest, remover.getRemovedFiles()));
-    List<ManifestDescriptor> deleteManifests =
-        deleteRewrites.stream().map(FileRemover.Result::manifest).toList();
+    List<ManifestDescriptor> allManifests =
+        Stream.concat(manifests.stream(), deletes.manifests().stream()).toList();
     if (parent != null && table.isInCatalog()) {
-      checkInheritedPaths(
-          table, parent, snapshotId, Stream.concat(manifests.stream(), deleteManifests.stream()));
+      checkInheritedPaths(table, parent, snapshotId, allManifests.stream());
     }
-    long deletedSizeBytes =
-        Stream.concat(rewrites.stream(), deleteRewrites.stream())
-            .mapToLong(FileRemover.Result::deletedSizeBytes)
-            .sum();
     Map<String, String> summary =
-        summarizeVersion(job, result, parent, manifests, deletedSizeBytes);
-    summarizeDeleteFiles(deleteManifests, summary);
-
+        VersionSummary.summarizeVersion(
+            job.getPlan().mode(),
+            result,
+            parent,
+            manifests,
+            balance,
+            rewrites.stream().mapToLong(FileRemover.Result::deletedSizeBytes).sum());
     Location manifestList = nameManifestList(job, snapshotId);
     editor.setDefinition(schema, job.getSpec());
     JsonNode sortOrder = job.getPlan().definition().sortOrderJson();
@@ -153,8 +149,7 @@ final class VersionBuilder {
                 snapshotId,
                 parentId,
                 version,
-                manifests,
-                deleteManifests,
+                allManifests,
                 StateReconciler.encodeProperty(base.openState().state())));
     files.putAll(prepared.files());
     inherited.files().forEach((location, content) -> files.put(location, () -> content));
@@ -206,118 +201,29 @@ final class VersionBuilder {
   private static FileRemover.Selector createSelector(
       Job job, List<RangeRecord> ranges, Schema schema) {
     return job.getPlan().mode().isRewrite()
-        ? new FileRemover.LocationSelector(RangeRecord.collectRemovedFiles(ranges))
+        ? FileRemover.LocationSelector.of(RangeRecord.listChangedFiles(ranges))
         : job.getPlan().mode() == WriteMode.OVERWRITE
             ? new FileRemover.FullSelector()
             : new PartitionReplacer(job, ranges, schema);
   }
 
-  private static CommitResult createResult(
-      Job job,
-      List<RangeRecord> ranges,
-      CommitBase base,
-      List<ManifestDescriptor> manifests,
-      long version) {
-    StagedTotals totals =
-        ranges.stream().map(RangeRecord::totals).reduce(StagedTotals.ZERO, StagedTotals::addTotals);
-
-    Long removedRowCount = null;
-    if (job.getPlan().mode().isRewrite()) {
-      removedRowCount =
-          RewriteChecker.countMatchedRows(
-              job, ranges, totals, manifests, version, !base.deleteManifests().isEmpty());
-    } else if (job.getPlan().mode() == WriteMode.APPEND
-        || !hasDeleteFiles(job.getTable(), base.head())) {
-      removedRowCount = countRemovedRows(job, base.head(), manifests, version);
+  /** Returns null if other engines' delete files leave the number of replaced rows unknown. */
+  private static @Nullable Long countRemovedRows(
+      Job job, List<RangeRecord> ranges, @Nullable TableHead head, RowBalance balance) {
+    WriteMode mode = job.getPlan().mode();
+    if (mode.isRewrite()) {
+      return balance.countMatchedRows(job, RangeRecord.listChangedFiles(ranges));
     }
-    return new CommitResult(
-        job.getId(),
-        version,
-        totals.batchCount(),
-        totals.rowCount(),
-        totals.fileCount(),
-        totals.sizeBytes(),
-        removedRowCount);
-  }
-
-  /** Only other engines write delete files, and only to a catalog's table. */
-  private static boolean hasDeleteFiles(Table table, @Nullable TableHead head) {
-    Snapshot snapshot =
-        head == null || !head.isInCatalog() ? null : head.metadata().currentSnapshot();
-    return snapshot != null && !snapshot.deleteManifests(table.getFileIo()).isEmpty();
-  }
-
-  private static long countRemovedRows(
-      Job job, @Nullable TableHead head, List<ManifestDescriptor> manifests, long version) {
-    if (head != null && !head.isInCatalog() && job.getPlan().mode() == WriteMode.OVERWRITE) {
-      return Long.parseLong(head.metadata().currentSnapshot().summary().get("total-records"));
+    Snapshot current = head == null ? null : head.metadata().currentSnapshot();
+    if (current != null && mode == WriteMode.OVERWRITE) {
+      if (!job.getTable().isInCatalog()) {
+        return SnapshotFiles.findLiveRowCount(current);
+      }
+      if (!current.deleteManifests(job.getTable().getFileIo()).isEmpty()) {
+        return null;
+      }
     }
-    return manifests.stream()
-        .filter(manifest -> manifest.sequenceNumber() == version)
-        .mapToLong(ManifestDescriptor::deletedRowCount)
-        .sum();
-  }
-
-  private static Map<String, String> summarizeVersion(
-      Job job,
-      CommitResult result,
-      @Nullable Snapshot parent,
-      List<ManifestDescriptor> manifests,
-      long deletedSizeBytes) {
-    Map<String, String> summary = new TreeMap<>(result.toSummary());
-    BiConsumer<String, Long> putNumber = (name, value) -> summary.put(name, value.toString());
-    summary.put(
-        "operation",
-        switch (job.getPlan().mode()) {
-          case APPEND -> DataOperations.APPEND;
-          case COMPACT -> DataOperations.REPLACE;
-          case DELETE -> result.fileCount() == 0 ? DataOperations.DELETE : DataOperations.OVERWRITE;
-          default -> DataOperations.OVERWRITE;
-        });
-    summary.put(TableHead.MODE_PROPERTY, job.getPlan().mode().getOptionValue());
-    if (job.getPlan().mode() == WriteMode.OVERWRITE_PARTITIONS) {
-      summary.put("replace-partitions", "true");
-    }
-    if (parent != null && job.getPlan().mode() != WriteMode.APPEND) {
-      List<ManifestDescriptor> newManifests =
-          manifests.stream()
-              .filter(manifest -> manifest.sequenceNumber() == result.version())
-              .toList();
-
-      putNumber.accept(
-          "deleted-records",
-          newManifests.stream().mapToLong(ManifestDescriptor::deletedRowCount).sum());
-      putNumber.accept(
-          "deleted-data-files",
-          newManifests.stream().mapToLong(ManifestDescriptor::deletedFileCount).sum());
-      putNumber.accept("removed-files-size", deletedSizeBytes);
-    }
-    String parentSizeBytes = parent == null ? "0" : parent.summary().get("total-files-size");
-    if (job.getPlan().mode() == WriteMode.OVERWRITE) {
-      putNumber.accept("total-files-size", result.sizeBytes());
-    } else if (parentSizeBytes != null) {
-      putNumber.accept(
-          "total-files-size",
-          Long.parseLong(parentSizeBytes) + result.sizeBytes() - deletedSizeBytes);
-    }
-    putNumber.accept(
-        "total-records",
-        manifests.stream()
-            .mapToLong(manifest -> manifest.addedRowCount() + manifest.existingRowCount())
-            .sum());
-    putNumber.accept(
-        "total-data-files", manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum());
-    return summary;
-  }
-
-  private static void summarizeDeleteFiles(
-      List<ManifestDescriptor> deleteManifests, Map<String, String> summary) {
-    long fileCount = deleteManifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum();
-    summary.put("total-delete-files", String.valueOf(fileCount));
-    if (fileCount == 0) {
-      summary.put("total-position-deletes", "0");
-      summary.put("total-equality-deletes", "0");
-    }
+    return balance.deletes().hasOnlyVectors() ? balance.countHiddenRows() : null;
   }
 
   /**

@@ -7,12 +7,15 @@ import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.core.table.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,16 +148,35 @@ public final class Attempt {
    *     that another batch counts
    */
   public void removeFile(Location location, long matchedRowCount) {
+    removeRows(new Fragment.RemovedFile(location, matchedRowCount, null));
+  }
+
+  /**
+   * Uploads {@code bitmapsByPath} as one Puffin file, unless it is empty. The commit publishes only
+   * the vectors that are passed to {@link #removeRows}.
+   */
+  public Map<String, DeletionVector> writeVectors(Map<String, PositionDeleteIndex> bitmapsByPath) {
+    if (bitmapsByPath.isEmpty()) {
+      return Map.of();
+    }
+    Location location = layout.getVectorFile(batchIndex, id, nextFileNumber.getAndIncrement());
+    DeletionVector.EncodedFile file = DeletionVector.encodeFile(location, bitmapsByPath);
+    job.getTable().getStore().putObject(location, file.payload(), WriteCondition.NONE);
+    return file.vectors();
+  }
+
+  /** Makes the commit remove rows of a file. Only one batch may name a file that gets a vector. */
+  public void removeRows(Fragment.RemovedFile file) {
     if (isSealed || !job.getPlan().mode().isRewrite()) {
       throw StagewriteException.ofInvalidInput(
           "Batch %d cannot remove %s: %s",
           batchIndex,
-          location,
+          file.location(),
           isSealed
               ? "its attempt was already staged"
               : "its job has mode=" + job.getPlan().mode().getOptionValue());
     }
-    removedFiles.add(new Fragment.RemovedFile(location, matchedRowCount));
+    removedFiles.add(file);
   }
 
   /** Stages the written files, as {@link #stageFragment(JsonNode)} does. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.table.DeletionVector;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,14 @@ public record Fragment(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RemovedFile> removedFiles) {
   public static final RecordFormat<Fragment> FORMAT = RecordFormat.of("fragment", Fragment.class);
 
-  /** See {@link Attempt#removeFile}. */
-  public record RemovedFile(Location location, long matchedRowCount) {}
+  /**
+   * A file of the base version that loses rows.
+   *
+   * @param matchedRowCount the rows that the job deletes or replaces
+   * @param vector all deleted positions of the file, which then stays; null if it is removed
+   */
+  public record RemovedFile(
+      Location location, long matchedRowCount, @Nullable DeletionVector vector) {}
 
   /** Refuses a damaged record, in which a required field is missing. */
   public Fragment {

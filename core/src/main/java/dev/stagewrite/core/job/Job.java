@@ -10,6 +10,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
 import java.util.ArrayList;
@@ -408,6 +409,16 @@ public final class Job {
             table.isInCatalog()
                 ? ". The table's location may have changed. " + RESTART_ADVICE
                 : "");
+      }
+    }
+    for (Fragment.RemovedFile file : fragment.removedFiles()) {
+      DeletionVector vector = file.vector();
+      if (vector != null
+          && !(layout.isPublished()
+              && layout.isFileOfBatch(vector.location(), fragment.batchIndex()))) {
+        throw StagewriteException.ofInvalidInput(
+            "Deletion vector %s is not a published file of batch %d of job '%s'",
+            vector.location(), fragment.batchIndex(), id);
       }
     }
     if (fragment.stageGeneration() != layout.generation()) {

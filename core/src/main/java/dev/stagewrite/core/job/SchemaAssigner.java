@@ -118,7 +118,7 @@ public final class SchemaAssigner {
 
   private static Schema evolveSchema(
       TableMetadata metadata, Schema columns, WriteMode mode, boolean checksNulls) {
-    if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
+    if (!mode.addsRows() || mode == WriteMode.UPDATE || mode == WriteMode.MERGE) {
       return metadata.schema();
     }
     SchemaAssigner assigner =

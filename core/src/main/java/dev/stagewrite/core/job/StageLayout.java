@@ -1,6 +1,7 @@
 package dev.stagewrite.core.job;
 
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.core.table.TableLayout;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,16 @@ public record StageLayout(
     TableLayout table, String jobId, int stageIndex, long generation, boolean isPublished) {
   /** Returns the key of one file of one attempt. */
   public Location getFile(int batchIndex, String attemptId, int fileIndex) {
-    return new Location(
-        getFileUriPrefix(batchIndex)
-            + attemptId
-            + "-"
-            + fileIndex
-            + (isInDataPrefix() ? ".parquet" : ""));
+    return formatFile(batchIndex, attemptId, fileIndex, isInDataPrefix() ? ".parquet" : "");
+  }
+
+  /** Returns the key of one Puffin file of one attempt. */
+  Location getVectorFile(int batchIndex, String attemptId, int fileIndex) {
+    return formatFile(batchIndex, attemptId, fileIndex, DeletionVector.FILE_SUFFIX);
+  }
+
+  private Location formatFile(int batchIndex, String attemptId, int fileIndex, String suffix) {
+    return new Location(getFileUriPrefix(batchIndex) + attemptId + "-" + fileIndex + suffix);
   }
 
   /** Returns whether {@code location} is a key that {@link #getFile} gives to a batch. */

@@ -415,7 +415,7 @@ public final class StateReconciler {
   }
 
   private boolean referencesFile(Snapshot snapshot, long baseVersion) {
-    List<ManifestDescriptor> manifests = SnapshotFiles.readManifestList(table.getStore(), snapshot);
+    List<ManifestDescriptor> manifests = SnapshotFiles.readAllManifests(table.getStore(), snapshot);
     // The root can differ if a writer used a symbolic link.
     String manifestDirectory = table.getLayout().getMetadataPrefix().getName() + "/" + jobId + "/";
     if (manifests.stream()

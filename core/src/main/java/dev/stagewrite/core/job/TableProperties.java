@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.apache.iceberg.RowLevelOperationMode;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -54,6 +55,24 @@ public final class TableProperties {
         : StoredChecks.recordScopes(head.map(TableHead::metadata).orElse(null), changes, jobScope);
   }
 
+  /**
+   * Returns whether a job of {@code mode} writes deletion vectors, by the table's properties after
+   * its {@code changes}. Format version 2 has none, so its tables stay copy-on-write.
+   */
+  public static boolean isMergeOnRead(
+      TableMetadata metadata, Map<String, String> changes, WriteMode mode) {
+    String key =
+        switch (mode) {
+          case DELETE, OVERWRITE_WHERE -> org.apache.iceberg.TableProperties.DELETE_MODE;
+          case UPDATE -> org.apache.iceberg.TableProperties.UPDATE_MODE;
+          default -> org.apache.iceberg.TableProperties.MERGE_MODE;
+        };
+    return Math.max(metadata.formatVersion(), getFormatVersion(changes)) >= 3
+        && RowLevelOperationMode.MERGE_ON_READ
+            .modeName()
+            .equalsIgnoreCase(changes.getOrDefault(key, metadata.property(key, "")));
+  }
+
   /** Refuses a change that no commit could apply. An empty value removes its property. */
   public static void checkChanges(Map<String, String> changes) {
     changes.forEach(TableProperties::checkChange);
@@ -71,6 +90,10 @@ public final class TableProperties {
       throw createRefusal(key, value, "Iceberg reserves this key");
     } else if (key.startsWith("encryption.") && !value.isEmpty()) {
       throw createRefusal(key, value, "Stagewrite does not write encrypted tables");
+    } else if (key.matches("write\\.(delete|update|merge)\\.mode")) {
+      if (!value.matches("(?i)|copy-on-write|merge-on-read")) {
+        throw createRefusal(key, value, "expected copy-on-write or merge-on-read");
+      }
     } else if (key.equals(DELTA_ENCODINGS)) {
       if (!value.matches("(?i)|true|false")) {
         throw createRefusal(key, value, "expected true or false");

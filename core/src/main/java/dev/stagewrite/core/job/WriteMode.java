@@ -18,12 +18,25 @@ public enum WriteMode {
   UPSERT,
   /** Removes the rows that satisfy a condition. */
   DELETE,
+  /** Replaces the rows that an UPDATE statement selects. */
+  UPDATE,
+  /** Inserts, replaces and removes rows as a MERGE statement says. */
+  MERGE,
+  /** Replaces the rows whose inputs changed, so that the table has the rows of an overwrite. */
+  REFRESH,
   /** Replaces files by others with the same rows. */
   COMPACT;
 
   /** Returns whether a job replaces single files that it read, and so needs a {@link Rewrite}. */
   public boolean isRewrite() {
-    return this == OVERWRITE_WHERE || this == UPSERT || this == DELETE || this == COMPACT;
+    return this != OVERWRITE && this != APPEND && this != OVERWRITE_PARTITIONS;
+  }
+
+  /**
+   * Returns whether a job has a result, which is the rows that it writes and does not only copy.
+   */
+  public boolean addsRows() {
+    return this != DELETE && this != COMPACT;
   }
 
   /** Returns the name that users write, such as {@code overwrite-partitions}. */
@@ -48,6 +61,6 @@ public enum WriteMode {
 
   /** Returns whether the name {@code t} in a check has every row of the new version. */
   public boolean checksWholeVersion() {
-    return this == OVERWRITE || this == DELETE || this == COMPACT;
+    return this == OVERWRITE || this == REFRESH || !addsRows();
   }
 }

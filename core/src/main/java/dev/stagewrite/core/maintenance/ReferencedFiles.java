@@ -30,8 +30,8 @@ import java.util.stream.LongStream;
 import org.apache.iceberg.Snapshot;
 
 /**
- * The manifest lists, manifests and data files that some snapshots reference, by the job that wrote
- * them. Thread-safe.
+ * The manifest lists, manifests, data files and delete files that some snapshots reference, by the
+ * job that wrote them. Thread-safe.
  *
  * <p>A file is identified by a 64-bit hash of its name, which contains a random id. A hash
  * collision only keeps a file. Above a memory limit, a manifest is read again when its job is
@@ -79,10 +79,6 @@ final class ReferencedFiles {
           byte[] content = table.getStore().readObject(list);
           boolean hasChecksum = AvroHeader.verifyChecksum(list, content);
           addFile(list);
-          if (table.isInCatalog()) {
-            SnapshotFiles.decodeDeleteManifests(snapshot, content)
-                .forEach(manifest -> addFile(manifest.location()));
-          }
           SnapshotFiles.decodeManifestList(snapshot, content).stream()
               .filter(manifest -> !hasChecksum || filter.test(manifest))
               .forEach(manifest -> manifests.putIfAbsent(manifest.location(), manifest));

@@ -82,6 +82,7 @@ public final class TableCopier {
   private final Table target;
   private final Tombstone tombstone;
   private final Parallelism parallelism;
+  private final VectorCopier vectorCopier;
   private final Map<String, ObjectInfo> manifestCopies = new ConcurrentHashMap<>();
   private final Set<Location> intactCopies = ConcurrentHashMap.newKeySet();
   private final Semaphore bufferedMebibytes = new Semaphore(BUFFERED_MEBIBYTE_LIMIT, true);
@@ -93,6 +94,8 @@ public final class TableCopier {
     this.target = target;
     this.tombstone = Tombstone.read(target);
     this.parallelism = source.getEnvironment().parallelism();
+    this.vectorCopier =
+        new VectorCopier(source, target, this::resolveSourceFile, this::resolveTargetFile);
   }
 
   /** Copies {@code source} to {@code target}, which must be new or an unchanged earlier copy. */
@@ -339,7 +342,7 @@ public final class TableCopier {
             .map(manifest -> requireNonNull(manifestCopies.get(manifest.location().uri())))
             .map(manifest -> manifest.sizeBytes() + " " + manifest.location())
             .toList();
-    if (findIntactCopy(copy)
+    if (findIntactCopy(target, copy)
         .filter(
             list ->
                 SnapshotFiles.decodeManifestList(snapshot, list).stream()
@@ -356,7 +359,7 @@ public final class TableCopier {
   }
 
   /** Returns the content of a list or manifest of the target, unless it is missing or corrupt. */
-  private Optional<byte[]> findIntactCopy(Location location) {
+  static Optional<byte[]> findIntactCopy(Table target, Location location) {
     return findUnlessCorrupt(
         () -> {
           Optional<byte[]> content =
@@ -366,7 +369,7 @@ public final class TableCopier {
         });
   }
 
-  private static <T> Optional<T> findUnlessCorrupt(Supplier<Optional<T>> request) {
+  static <T> Optional<T> findUnlessCorrupt(Supplier<Optional<T>> request) {
     try {
       return request.get();
     } catch (StagewriteException e) {
@@ -380,6 +383,9 @@ public final class TableCopier {
   private ObjectInfo copyManifest(ManifestDescriptor manifest, PartitionSpec spec) {
     Location original = resolveSourceFile(manifest.location().uri());
     byte[] content = source.getStore().readObject(original);
+    if (manifest.listsDeleteFiles()) {
+      return vectorCopier.copyManifest(manifest, content, spec);
+    }
     DataFileChecksums checksums = DataFileChecksums.read(source.getStore(), original, content);
     List<DataFile> files = new ArrayList<>();
     List<@Nullable Integer> entryChecksums =
@@ -397,7 +403,7 @@ public final class TableCopier {
     parallelism.forEach(files, file -> copyDataFile(file, checksums.getCrc32c(file)));
     Location copy = resolveTargetFile(original.uri());
     Optional<byte[]> existing =
-        findIntactCopy(copy)
+        findIntactCopy(target, copy)
             .filter(
                 bytes ->
                     AvroRewriter.listFilePaths(bytes).stream()

@@ -47,7 +47,7 @@ public final class TableDropper {
                   + UUID_PATTERN
                   + "-[0-9]+"
                   + Tombstone.NAME_SUFFIX_PATTERN
-                  + "\\.parquet",
+                  + "\\.(parquet|puffin)",
               "metadata/[0-9]+-" + UUID_PATTERN + "(-c|-w[0-9]+)?\\.metadata\\.json",
               "metadata/[^/]+/(snap-[0-9]+|"
                   + UUID_PATTERN

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -31,6 +32,25 @@ public final class AvroRewriter {
         entry -> {
           GenericRecord file = (GenericRecord) entry.get("data_file");
           file.put("file_path", relocateFile.apply(file.get("file_path").toString()));
+        });
+  }
+
+  /**
+   * Returns a delete manifest whose Puffin files, and the data files of their vectors, are
+   * relocated. {@code sizesByPath} has the size of each copy that is live, by its original path.
+   */
+  public static byte[] relocateDeleteManifest(
+      byte[] content, UnaryOperator<String> relocateFile, Map<String, Long> sizesByPath) {
+    return rewriteRecords(
+        content,
+        Map.of(),
+        entry -> {
+          GenericRecord file = (GenericRecord) entry.get("data_file");
+          Optional.ofNullable(sizesByPath.get(file.get("file_path").toString()))
+              .ifPresent(sizeBytes -> file.put("file_size_in_bytes", sizeBytes));
+          for (String field : List.of("file_path", "referenced_data_file")) {
+            file.put(field, relocateFile.apply(file.get(field).toString()));
+          }
         });
   }
 

@@ -1,8 +1,12 @@
 package dev.stagewrite.core.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.storage.Location;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstRowId the first id of the rows whose entries have none; null before format version 3
  * @param originalPath the text of {@code location} in the list that named the manifest, if another
  *     engine spelled it differently
+ * @param listsDeleteFiles false if the entries are data files
  */
 public record ManifestDescriptor(
     Location location,
@@ -30,7 +35,9 @@ public record ManifestDescriptor(
     long deletedRowCount,
     List<FieldSummary> partitions,
     @Nullable Long firstRowId,
-    @Nullable String originalPath) {
+    @Nullable String originalPath,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean listsDeleteFiles) {
   private static final long UNASSIGNED = -1;
 
   /** The range of one partition field in a manifest. */
@@ -40,9 +47,7 @@ public record ManifestDescriptor(
       @Nullable ByteBuffer lowerBound,
       @Nullable ByteBuffer upperBound) {}
 
-  /**
-   * Describes a data manifest that Iceberg wrote or read, which is stored with {@code sizeBytes}.
-   */
+  /** Describes a manifest that Iceberg wrote or read, which is stored with {@code sizeBytes}. */
   public static ManifestDescriptor of(ManifestFile file, long sizeBytes) {
     Location location = Location.parse(file.path());
     return new ManifestDescriptor(
@@ -68,7 +73,8 @@ public record ManifestDescriptor(
                         field.upperBound()))
             .toList(),
         file.firstRowId(),
-        location.uri().equals(file.path()) ? null : file.path());
+        location.uri().equals(file.path()) ? null : file.path(),
+        file.content() == ManifestContent.DELETES);
   }
 
   /**
@@ -96,7 +102,8 @@ public record ManifestDescriptor(
         deletedRowCount,
         partitions,
         firstRowId,
-        originalPath);
+        originalPath,
+        listsDeleteFiles);
   }
 
   /** Describes a copy of this manifest. */
@@ -116,7 +123,8 @@ public record ManifestDescriptor(
         deletedRowCount,
         partitions,
         firstRowId,
-        null);
+        null,
+        listsDeleteFiles);
   }
 
   /** Returns this manifest with row ids from {@code newFirstRowId}. */
@@ -136,7 +144,12 @@ public record ManifestDescriptor(
         deletedRowCount,
         partitions,
         newFirstRowId,
-        originalPath);
+        originalPath,
+        listsDeleteFiles);
+  }
+
+  ManifestContent toContent() {
+    return listsDeleteFiles ? ManifestContent.DELETES : ManifestContent.DATA;
   }
 
   /** Returns the number of entries that are not DELETED. */

@@ -24,7 +24,7 @@ record ManifestFileView(ManifestDescriptor descriptor) implements ManifestFile {
 
   @Override
   public ManifestContent content() {
-    return ManifestContent.DATA;
+    return descriptor.toContent();
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.InternalData;
-import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -47,7 +46,6 @@ public final class ManifestListEncoder {
       @Nullable Long parentId,
       long sequenceNumber,
       List<ManifestDescriptor> manifests,
-      List<ManifestDescriptor> deleteManifests,
       Map<String, String> properties) {
     Schema schema = formatVersion < 3 ? SCHEMA : VERSION_3_SCHEMA;
     InMemoryOutputFile file = new InMemoryOutputFile("manifest-list");
@@ -60,10 +58,7 @@ public final class ManifestListEncoder {
             .meta("sequence-number", String.valueOf(sequenceNumber))
             .meta("format-version", String.valueOf(formatVersion))
             .build()) {
-      for (int index = 0; index < manifests.size() + deleteManifests.size(); index++) {
-        boolean isData = index < manifests.size();
-        ManifestDescriptor manifest =
-            isData ? manifests.get(index) : deleteManifests.get(index - manifests.size());
+      for (ManifestDescriptor manifest : manifests) {
         List<StructLike> partitions =
             manifest.partitions().stream()
                 .map(
@@ -81,7 +76,7 @@ public final class ManifestListEncoder {
                 manifest.formatPath(),
                 manifest.sizeBytes(),
                 manifest.specId(),
-                (isData ? ManifestContent.DATA : ManifestContent.DELETES).id(),
+                manifest.toContent().id(),
                 manifest.sequenceNumber(),
                 manifest.minimumSequenceNumber(),
                 manifest.snapshotId(),

@@ -72,7 +72,7 @@ public final class SnapshotChecker {
         .parallelism()
         .limitTo(MANIFEST_CONCURRENCY)
         .forEach(
-            SnapshotFiles.readManifestList(store, snapshot),
+            SnapshotFiles.readAllManifests(store, snapshot),
             manifest -> {
               addFile.accept(manifest.location().uri());
               SnapshotFiles.forEachLiveLocation(

@@ -13,24 +13,25 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the live data files of a snapshot of any Iceberg table. */
 public final class SnapshotFiles {
   private SnapshotFiles() {}
 
-  /**
-   * Applies {@code function} to each live data file, reading manifests in parallel. A snapshot with
-   * delete files is refused.
-   */
+  /** Applies {@code function} to each live data file, whatever rows its delete files remove. */
   public static <T> List<T> mapDataFiles(
       Environment environment,
       TableMetadata metadata,
@@ -50,25 +51,18 @@ public final class SnapshotFiles {
     return environment
         .parallelism()
         .map(
-            snapshot.allManifests(fileIo),
+            snapshot.dataManifests(fileIo),
             manifest -> {
               List<T> results = new ArrayList<>();
-              if (manifest.content() == ManifestContent.DATA) {
-                try (ManifestReader<DataFile> reader =
-                    ManifestFiles.read(
-                        manifest,
-                        fileIo,
-                        Map.of(
-                            manifest.partitionSpecId(),
-                            getSpec.apply(manifest.partitionSpecId())))) {
-                  reader.forEach(file -> results.add(function.apply(file)));
-                } catch (IOException e) {
-                  throw new UncheckedIOException("Cannot read manifest " + manifest.path(), e);
-                }
-              } else if (manifest.hasAddedFiles() || manifest.hasExistingFiles()) {
-                throw StagewriteException.ofInvalidInput(
-                    "Table %s has delete files (manifest %s), which are not supported. Compact the table first",
-                    metadata.location(), manifest.path());
+              try (ManifestReader<DataFile> reader =
+                  ManifestFiles.read(
+                      manifest,
+                      fileIo,
+                      Map.of(
+                          manifest.partitionSpecId(), getSpec.apply(manifest.partitionSpecId())))) {
+                reader.forEach(file -> results.add(function.apply(file)));
+              } catch (IOException e) {
+                throw new UncheckedIOException("Cannot read manifest " + manifest.path(), e);
               }
               return results;
             })
@@ -77,36 +71,50 @@ public final class SnapshotFiles {
         .toList();
   }
 
-  /**
-   * Reads the data manifests in a snapshot's list. Unlike {@code Snapshot.allManifests}, it caches
-   * nothing.
-   */
+  /** Returns the rows that readers see, as far as the summary of {@code snapshot} states them. */
+  public static @Nullable Long findLiveRowCount(Snapshot snapshot) {
+    String total = snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
+    return total == null
+        ? null
+        : Long.parseLong(total)
+            - Long.parseLong(
+                snapshot.summary().getOrDefault(SnapshotSummary.TOTAL_POS_DELETES_PROP, "0"));
+  }
+
+  /** Reads the data manifests in a snapshot's list. */
   public static List<ManifestDescriptor> readManifestList(ObjectStore store, Snapshot snapshot) {
+    return readAllManifests(store, snapshot).stream()
+        .filter(manifest -> !manifest.listsDeleteFiles())
+        .toList();
+  }
+
+  /**
+   * Reads the data and delete manifests in a snapshot's list. Unlike {@code Snapshot.allManifests},
+   * it caches nothing.
+   */
+  public static List<ManifestDescriptor> readAllManifests(ObjectStore store, Snapshot snapshot) {
     return decodeManifestList(
         snapshot, store.readObject(Location.parse(snapshot.manifestListLocation())));
   }
 
-  /** Verifies and decodes the {@code content} of a snapshot's manifest list. */
+  /** Verifies the {@code content} of a manifest list, and returns its data and delete manifests. */
   public static List<ManifestDescriptor> decodeManifestList(Snapshot snapshot, byte[] content) {
-    List<ManifestDescriptor> manifests = decodeManifests(snapshot, content, ManifestContent.DATA);
+    List<ManifestDescriptor> manifests = decodeManifests(snapshot, content);
     String fileCount =
         snapshot.summary() == null ? null : snapshot.summary().get("total-data-files");
     if (fileCount != null) {
       checkFileCount(
           snapshot.manifestListLocation(),
-          manifests.stream().mapToLong(ManifestDescriptor::countLiveFiles).sum(),
+          manifests.stream()
+              .filter(manifest -> !manifest.listsDeleteFiles())
+              .mapToLong(ManifestDescriptor::countLiveFiles)
+              .sum(),
           Long.parseLong(fileCount));
     }
     return manifests;
   }
 
-  /** Returns the delete manifests in the {@code content} of a snapshot's manifest list. */
-  public static List<ManifestDescriptor> decodeDeleteManifests(Snapshot snapshot, byte[] content) {
-    return decodeManifests(snapshot, content, ManifestContent.DELETES);
-  }
-
-  private static List<ManifestDescriptor> decodeManifests(
-      Snapshot snapshot, byte[] content, ManifestContent kind) {
+  private static List<ManifestDescriptor> decodeManifests(Snapshot snapshot, byte[] content) {
     Location location = Location.parse(snapshot.manifestListLocation());
     AvroHeader.verifyChecksum(location, content);
 
@@ -114,7 +122,6 @@ public final class SnapshotFiles {
       return SnapshotParser.fromJson(SnapshotParser.toJson(snapshot, false))
           .allManifests(new StoreFileIo(unused -> content))
           .stream()
-          .filter(manifest -> manifest.content() == kind)
           .map(manifest -> ManifestDescriptor.of(manifest, manifest.length()))
           .toList();
     } catch (RuntimeException e) {
@@ -145,12 +152,21 @@ public final class SnapshotFiles {
       byte[] content,
       PartitionSpec spec,
       Consumer<DataFile> consumer) {
-    readManifest(manifest, content, spec, List.of("*"), consumer);
+    readManifest(manifest, content, spec, List.of("*"), file -> consumer.accept((DataFile) file));
   }
 
-  /** As {@link #forEachLiveFile}, but decodes only each file's location, size and row count. */
+  /** Returns the live files of a delete manifest, with partition values of {@code spec}'s types. */
+  public static List<DeleteFile> readDeleteFiles(
+      ManifestDescriptor manifest, byte[] content, PartitionSpec spec) {
+    List<DeleteFile> files = new ArrayList<>();
+    readManifest(
+        manifest, content, spec, List.of("*"), file -> files.add(((DeleteFile) file).copy()));
+    return files;
+  }
+
+  /** As {@link #forEachLiveLocation}, but also decodes each file's size and row count. */
   public static void forEachLiveFileSize(
-      ManifestDescriptor manifest, byte[] content, Consumer<DataFile> consumer) {
+      ManifestDescriptor manifest, byte[] content, Consumer<ContentFile<?>> consumer) {
     readManifest(
         manifest,
         content,
@@ -164,16 +180,17 @@ public final class SnapshotFiles {
       byte[] content,
       PartitionSpec spec,
       List<String> columns,
-      Consumer<DataFile> consumer) {
+      Consumer<ContentFile<?>> consumer) {
     checkManifest(manifest, content);
     long fileCount = 0;
-    try (ManifestReader<DataFile> reader =
-        ManifestFiles.read(
-                new ManifestFileView(manifest),
-                new StoreFileIo(location -> content),
-                Map.of(manifest.specId(), spec))
-            .select(columns)) {
-      for (DataFile file : reader) {
+    ManifestFile view = new ManifestFileView(manifest);
+    FileIO fileIo = new StoreFileIo(location -> content);
+    Map<Integer, PartitionSpec> specs = Map.of(manifest.specId(), spec);
+    try (ManifestReader<?> reader =
+        manifest.listsDeleteFiles()
+            ? ManifestFiles.readDeleteManifest(view, fileIo, specs)
+            : ManifestFiles.read(view, fileIo, specs)) {
+      for (ContentFile<?> file : reader.select(columns)) {
         consumer.accept(file);
         fileCount++;
       }

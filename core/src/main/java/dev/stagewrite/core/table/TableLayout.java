@@ -137,7 +137,8 @@ public record TableLayout(Location root, Function<String, Location> filePrefixOf
    */
   public static String getRelativePath(String uri) {
     int start = uri.length();
-    for (int segmentCount = uri.endsWith(".parquet") ? 4 : 3; segmentCount > 0; segmentCount--) {
+    boolean isInDataPrefix = uri.endsWith(".parquet") || uri.endsWith(DeletionVector.FILE_SUFFIX);
+    for (int segmentCount = isInDataPrefix ? 4 : 3; segmentCount > 0; segmentCount--) {
       start = uri.lastIndexOf('/', start - 1);
     }
     return uri.substring(start + 1);

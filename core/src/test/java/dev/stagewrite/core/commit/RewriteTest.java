@@ -44,6 +44,8 @@ class RewriteTest {
   private static final Rewrite EU_ROWS =
       Rewrite.ofFilter(Expressions.equal("region", "eu"), TestTable.SCHEMA);
   private static final Rewrite KEYS = Rewrite.ofKeys(List.of(2));
+  private static final Rewrite ALL_ROWS = Rewrite.ofKeys(List.of());
+
   private final TestTable fixture = new TestTable();
 
   @BeforeEach
@@ -138,6 +140,34 @@ class RewriteTest {
         stageRewrite("adding", COMPACT, EU_ROWS, "", "eu:1")::commitJob,
         ErrorCode.VERIFICATION_MISMATCH,
         "staged 1 rows");
+  }
+
+  @Test
+  void passesRowChangesOverCompactionOfOtherFiles() {
+    Committer refresh = stageRewrite("refresh", WriteMode.REFRESH, ALL_ROWS, "eu:1", "eu:5");
+    stageRewrite("compact", COMPACT, ALL_ROWS, "us:2", "us:2").commitJob();
+    refresh.commitJob();
+
+    assertThat(fixture.readRows()).containsExactly("eu:5", "us:2");
+  }
+
+  @Test
+  void refusesRefreshAfterAnyOtherWrite() {
+    Committer refresh = stageRewrite("refresh", WriteMode.REFRESH, ALL_ROWS, "eu:1", "eu:5");
+    stageRewrite("delete", DELETE, ALL_ROWS, "us:2").commitJob();
+
+    assertFailure(refresh::commitJob, CONFLICT, "read the table", "--restart");
+  }
+
+  @Test
+  void refusesMergeAfterRowThatItOnlyReadWasDeleted() {
+    Committer merge = stageRewrite("merge", WriteMode.MERGE, ALL_ROWS, "", "eu:5");
+    Committer mergeOfOtherRows = stageRewrite("merge-eu", WriteMode.MERGE, EU_ROWS, "", "eu:6");
+    stageRewrite("delete", DELETE, ALL_ROWS, "us:2").commitJob();
+
+    assertFailure(merge::commitJob, CONFLICT, "which the job read");
+    mergeOfOtherRows.commitJob();
+    assertThat(fixture.readRows()).containsExactly("eu:1", "eu:6");
   }
 
   private void commitRows(String jobId, String... rows) {

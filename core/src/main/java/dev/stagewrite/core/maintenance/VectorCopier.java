@@ -1,0 +1,91 @@
+package dev.stagewrite.core.maintenance;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.table.AvroRewriter;
+import dev.stagewrite.core.table.DeletionVector;
+import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.Table;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.PartitionSpec;
+
+/**
+ * Copies delete manifests and their Puffin files, both of which name data files by their full
+ * paths. Thread-safe.
+ */
+final class VectorCopier {
+  private final Table source;
+  private final Table target;
+  private final Function<String, Location> resolveSourceFile;
+  private final Function<String, Location> resolveTargetFile;
+  private final Map<String, Long> sizesByPath = new ConcurrentHashMap<>();
+
+  VectorCopier(
+      Table source,
+      Table target,
+      Function<String, Location> resolveSourceFile,
+      Function<String, Location> resolveTargetFile) {
+    this.source = source;
+    this.target = target;
+    this.resolveSourceFile = resolveSourceFile;
+    this.resolveTargetFile = resolveTargetFile;
+  }
+
+  /** Returns the copy of {@code manifest}, whose files all exist in the target. */
+  ObjectInfo copyManifest(ManifestDescriptor manifest, byte[] content, PartitionSpec spec) {
+    Map<String, Long> liveSizes = new ConcurrentHashMap<>();
+    source
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            SnapshotFiles.readDeleteFiles(manifest, content, spec).stream()
+                .map(DeleteFile::location)
+                .distinct()
+                .toList(),
+            path -> liveSizes.put(path, copyPuffinFile(path)));
+    byte[] newContent = AvroRewriter.relocateDeleteManifest(content, this::relocatePath, liveSizes);
+    Location copy = resolveTargetFile.apply(manifest.location().uri());
+    // Each encoding has another sync marker, and an earlier copy may be in use.
+    byte[] storedContent =
+        TableCopier.findIntactCopy(target, copy)
+            .filter(
+                existing ->
+                    AvroRewriter.listFilePaths(existing)
+                        .equals(AvroRewriter.listFilePaths(newContent)))
+            .orElse(null);
+    if (storedContent == null) {
+      target.writeFile(copy, newContent);
+      storedContent = newContent;
+    }
+    return new ObjectInfo(copy, storedContent.length, "");
+  }
+
+  /** Returns the size of the copy. */
+  private long copyPuffinFile(String path) {
+    Long knownSizeBytes = sizesByPath.get(path);
+    if (knownSizeBytes != null) {
+      return knownSizeBytes;
+    }
+    Location original = resolveSourceFile.apply(path);
+    Location copy = resolveTargetFile.apply(path);
+    byte[] content =
+        DeletionVector.relocateFile(
+            original, source.getStore().readObject(original), this::relocatePath);
+    if (TableCopier.findUnlessCorrupt(() -> target.getStore().getObject(copy))
+        .filter(existing -> Arrays.equals(existing.content(), content))
+        .isEmpty()) {
+      target.writeFile(copy, content);
+    }
+    sizesByPath.put(path, (long) content.length);
+    return content.length;
+  }
+
+  private String relocatePath(String path) {
+    return resolveTargetFile.apply(path).uri();
+  }
+}
