@@ -95,3 +95,29 @@ a larger scale is not enough. `quantile_cont(x::DECIMAL(38, 10), 0.3)` gave 1.00
   used `max - min`, which would fail ordinary groups of a billion rows. The discrete quantile bounds the gap between the neighbors instead.
 
 The result type gains decimal places, because no value of the old type is right.
+
+## Longs in place of objects
+
+The jobs above were slow for four reasons: an object and a `BigDecimal` division for each row and operation, the driver's
+locked access to each value, BigInteger limbs in sums with varying divisors, and the same `SIMPLIFY` in each row of a window.
+
+A chunk is now two arrays of longs. Each operation checks for each row that its products fit, and only the other rows use
+`Fraction`. A sum with varying divisors has three limbs that fit a long, computed by a floating-point estimate that the exact
+remainder corrects. Equal consecutive operands reuse their result. Rewriting to SQL on DECIMAL was not built: `amount * days` of
+`DECIMAL(18,2)` already has no provable bound in 64 bits, and the HUGEINT prototype above was slower than the old functions.
+
+Nanoseconds a row for 2 million rows, the best of three runs, with the old and the new code at the same time on a loaded machine:
+
+| Query | Floating point | Before | After |
+|---|---|---|---|
+| `round(amount * 15 / 100, 2)` | 47 | 222 | 44 |
+| `(amount * 15 / 100)::DECIMAL(18, 2)` | 26 | 138 | 84 |
+| `amount / days > id % 1000` | 13 | 264 | 207 |
+| `round(sum(amount / days), 2)` | 7 | 1,584 | 196 |
+| `round(q, 2)` of a subquery's `amount / days` | 41 | 536 | 229 |
+| Three sums of lines with three nested roundings | 146 | 3,683 | 916 |
+| Each line's share of a window sum | 171 | 7,106 | 641 |
+| A running sum of rounded lines | 408 | 884 | 654 |
+
+A subquery's column with a known denominator now carries only its numerator, whose text is one term. That alone took the three
+sums from 1,004 to 916, which is within the noise. A comparison of two columns still encodes both sides, so that it can be a join key.

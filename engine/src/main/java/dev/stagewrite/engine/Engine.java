@@ -88,7 +88,7 @@ public final class Engine implements AutoCloseable {
         Objects.requireNonNullElse(
             settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
-      FractionFunction.registerFunctions(connection, LogicalTypes::createAnyType);
+      FractionFunction.registerFunctions(connection);
       // The calendar would otherwise follow the machine's locale. DuckDB drops the minutes of
       // UTC+05:30, but not those of GMT+05:30.
       execute(

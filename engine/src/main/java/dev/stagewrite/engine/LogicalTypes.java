@@ -9,9 +9,6 @@ import org.duckdb.DuckDBPreparedStatement;
 
 /** Creates the types for which the JDBC driver has no factory. */
 public final class LogicalTypes {
-  /** DUCKDB_TYPE_ANY of the C API. */
-  private static final int ANY_TYPE_ID = 34;
-
   private LogicalTypes() {}
 
   /** Returns the type that {@code sqlType} names. No other statement of the engine may be open. */
@@ -37,11 +34,6 @@ public final class LogicalTypes {
   /** Returns a copy of the type of {@code vector}. */
   public static DuckDBLogicalType copyType(ByteBuffer vector) {
     return wrapType(NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(vector));
-  }
-
-  /** Returns the type of a parameter that accepts every argument without a cast. */
-  static DuckDBLogicalType createAnyType() {
-    return wrapType(NativeFunction.CREATE_LOGICAL_TYPE.callForBuffer(ANY_TYPE_ID));
   }
 
   private static DuckDBLogicalType wrapType(ByteBuffer pointer) {

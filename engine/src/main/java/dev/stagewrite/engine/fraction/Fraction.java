@@ -3,6 +3,7 @@ package dev.stagewrite.engine.fraction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,13 @@ final class Fraction {
     return numerator == 0 && denominator == 0;
   }
 
+  boolean hasSameTerms(@Nullable Fraction other) {
+    return other != null
+        && numerator == other.numerator
+        && denominator == other.denominator
+        && Objects.equals(wideTerms, other.wideTerms);
+  }
+
   /** Returns -1, 0 or 1, and 0 for NaN. */
   int getSign() {
     return Long.signum(numerator);
@@ -142,7 +150,7 @@ final class Fraction {
   /**
    * Returns true only if the product is below 2^62, so that two of them add up without overflow.
    */
-  private static boolean isSmallProduct(long left, long right) {
+  static boolean isSmallProduct(long left, long right) {
     return Long.numberOfLeadingZeros(Math.abs(left)) + Long.numberOfLeadingZeros(Math.abs(right))
         >= Long.SIZE + 2;
   }
@@ -191,13 +199,23 @@ final class Fraction {
         findSimplest(upper.subtract(floor).invert(), lower.subtract(floor).invert()).invert());
   }
 
+  /** Returns the double nearest to a finite fraction. */
+  static double toDouble(long numerator, long denominator) {
+    return areExactDoubles(numerator, denominator)
+        ? (double) numerator / denominator
+        : of(numerator, denominator).toDouble();
+  }
+
+  private static boolean areExactDoubles(long numerator, long denominator) {
+    return (Math.abs(numerator) | denominator) >> DOUBLE_PRECISION == 0;
+  }
+
   /** Returns the nearest double. */
   double toDouble() {
     if (isNaN()) {
       return Double.NaN;
     }
-    if (!isFinite()
-        || (isNarrow() && (Math.abs(numerator) | denominator) >> DOUBLE_PRECISION == 0)) {
+    if (!isFinite() || (isNarrow() && areExactDoubles(numerator, denominator))) {
       return (double) numerator / denominator;
     }
     // A quotient of 64 bits rounds correctly if its last bit records a remainder.

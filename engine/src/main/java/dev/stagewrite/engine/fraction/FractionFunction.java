@@ -1,16 +1,13 @@
 package dev.stagewrite.engine.fraction;
 
+import java.math.BigInteger;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBConnection;
-import org.duckdb.DuckDBDataChunkReader;
-import org.duckdb.DuckDBDriver;
-import org.duckdb.DuckDBFunctions;
-import org.duckdb.DuckDBLogicalType;
-import org.duckdb.DuckDBScalarFunctionBuilder;
-import org.duckdb.DuckDBWritableVector;
+import org.duckdb.StagewriteScalarFunction;
+import org.duckdb.StagewriteVector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * are integers, decimals or results of {@link #FRACTION}. For example, {@code round(amount / 3, 2)}
  * is {@code stagewrite_exact_double('x1 3 DIVIDE 0.01 ROUND', amount)}.
  */
-public enum FractionFunction {
+public enum FractionFunction implements StagewriteScalarFunction {
   /** Returns the nearest DOUBLE. */
   DOUBLE(DuckDBColumnType.DOUBLE),
   /** Returns an integral value as a HUGEINT, and fails if it is out of range or not finite. */
@@ -47,62 +44,57 @@ public enum FractionFunction {
     return "stagewrite_exact_" + name().toLowerCase(Locale.ROOT);
   }
 
-  /**
-   * Adds all functions to the database of {@code connection}. {@code anyType} creates DuckDB's ANY.
-   */
-  public static void registerFunctions(
-      DuckDBConnection connection, Supplier<DuckDBLogicalType> anyType) throws SQLException {
+  /** Adds all functions to the database of {@code connection}. */
+  public static void registerFunctions(DuckDBConnection connection) throws SQLException {
     for (FractionFunction function : values()) {
-      try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
-        builder
-            .withName(function.getSqlName())
-            .withParameter(DuckDBColumnType.VARCHAR)
-            .withVarArgs(anyType.get())
-            .withReturnType(function.returnType)
-            .withVectorizedFunction(function::computeChunk)
-            .register(connection);
-      }
+      function.registerFunction(connection, function.getSqlName(), function.returnType);
     }
-    // The driver would otherwise keep an entry for each function of every closed engine.
-    DuckDBDriver.clearFunctionsRegistry();
   }
 
-  private void computeChunk(DuckDBDataChunkReader arguments, DuckDBWritableVector output) {
-    if (arguments.rowCount() == 0) {
-      return;
-    }
-    @Nullable Fraction[] values = Program.evaluateChunk(arguments);
-    if (this == FRACTION) {
-      writeFractions(values, output);
-      return;
-    }
-    for (int row = 0; row < values.length; row++) {
-      Fraction value = values[row];
-      if (value == null) {
-        output.setNull(row);
-      } else if (this == DOUBLE) {
-        output.setDouble(row, value.toDouble());
-      } else if (value.isFinite() && value.getNumerator().bitLength() < HUGEINT_BITS) {
-        output.setHugeInt(row, value.getNumerator());
-      } else if (this == TRY_INTEGER) {
-        output.setNull(row);
+  @Override
+  public void computeChunk(
+      List<StagewriteVector> arguments, int rowCount, StagewriteVector output) {
+    FractionVector values = Program.evaluateChunk(arguments, rowCount);
+    FractionCodec codec = new FractionCodec();
+    for (int row = 0; row < rowCount; row++) {
+      if (values.isNarrow(row) && this == DOUBLE) {
+        double value = Fraction.toDouble(values.getNumerator(row), values.getDenominator(row));
+        output.getData().putDouble(Double.BYTES * row, value);
+      } else if (values.isNarrow(row) && this != FRACTION) {
+        long value = values.getNumerator(row);
+        writeInteger(output, row, value >> (Long.SIZE - 1), value);
       } else {
-        throw new EvaluationException(
-            value.isFinite()
-                ? "The exact value of a cast or sum needs more than 38 digits. Cast an operand to DOUBLE for floating-point arithmetic"
-                : "Cannot cast "
-                    + value.toDouble()
-                    + " to an integer or DECIMAL: a divisor is 0. Divide by nullif(divisor, 0) to get NULL");
+        writeValue(output, row, values.getValue(row), codec);
       }
     }
   }
 
-  private static void writeFractions(@Nullable Fraction[] values, DuckDBWritableVector output) {
-    @Nullable String[] texts = new String[values.length];
-    for (int row = 0; row < values.length; row++) {
-      Fraction value = values[row];
-      texts[row] = value == null ? null : FractionCodec.encodeFraction(value);
+  private void writeValue(
+      StagewriteVector output, int row, @Nullable Fraction value, FractionCodec codec) {
+    if (value == null) {
+      output.setNull(row);
+    } else if (this == FRACTION) {
+      codec.encodeFraction(value);
+      output.setString(row, codec.getBytes(), codec.getLength());
+    } else if (this == DOUBLE) {
+      output.getData().putDouble(Double.BYTES * row, value.toDouble());
+    } else if (value.isFinite() && value.getNumerator().bitLength() < HUGEINT_BITS) {
+      BigInteger integer = value.getNumerator();
+      writeInteger(output, row, integer.shiftRight(Long.SIZE).longValue(), integer.longValue());
+    } else if (this == TRY_INTEGER) {
+      output.setNull(row);
+    } else {
+      throw new ArithmeticException(
+          value.isFinite()
+              ? "The exact value of a cast or sum needs more than 38 digits. Cast an operand to DOUBLE for floating-point arithmetic"
+              : "Cannot cast "
+                  + value.toDouble()
+                  + " to an integer or DECIMAL: a divisor is 0. Divide by nullif(divisor, 0) to get NULL");
     }
-    output.setStrings(0, texts);
+  }
+
+  private static void writeInteger(StagewriteVector output, int row, long high, long low) {
+    int offset = HUGEINT_BITS / Byte.SIZE * row;
+    output.getData().putLong(offset, low).putLong(offset + Long.BYTES, high);
   }
 }

@@ -24,12 +24,22 @@ public enum Opcode {
   TRUNCATE,
   FLOOR,
   CEILING,
+  /**
+   * Gives 15 decimal places of the left operand as an integer with its sign: the first 15 if the
+   * right operand is 1, the next 15 if it is 2, and so on.
+   */
+  DIGIT_GROUP,
   /** Gives the left operand if it is finite, and else the right one. */
   FINITE_OR,
   /** Gives the left operand if it is not finite, and else the right one. */
   NON_FINITE_OR,
   /** Gives the simplest fraction that differs from the left operand by at most the right one. */
   SIMPLIFY;
+
+  /** The digits of a {@link #DIGIT_GROUP}, which a double holds exactly. */
+  public static final int DIGIT_GROUP_SIZE = 15;
+
+  static final long DIGIT_GROUP_RADIX = 1_000_000_000_000_000L;
 
   /** No DOUBLE has a digit beyond this many places from the decimal point. */
   private static final int MAXIMUM_SCALE = 400;
@@ -55,6 +65,10 @@ public enum Opcode {
       case TRUNCATE -> roundToMultiple(left, right, RoundingMode.DOWN);
       case FLOOR -> roundToMultiple(left, right, RoundingMode.FLOOR);
       case CEILING -> roundToMultiple(left, right, RoundingMode.CEILING);
+      case DIGIT_GROUP ->
+          left.multiply(Fraction.ofPowerOfTen(DIGIT_GROUP_SIZE * (int) right.toDouble()))
+              .roundToInteger(RoundingMode.DOWN)
+              .computeRemainder(Fraction.of(DIGIT_GROUP_RADIX, 1));
       case FINITE_OR -> left.isFinite() ? left : right;
       case NON_FINITE_OR -> left.isFinite() ? right : left;
       case SIMPLIFY -> Fraction.findSimplest(left.subtract(right), left.add(right));
@@ -67,7 +81,7 @@ public enum Opcode {
 
   private static Fraction divideStrictly(Fraction dividend, Fraction divisor) {
     if (divisor.compareValue(Fraction.ZERO) == 0) {
-      throw new EvaluationException(
+      throw new ArithmeticException(
           "Division by zero in expression (" + dividend.toDouble() + " // 0)");
     }
     return dividend.divide(divisor);

@@ -1,5 +1,6 @@
 package dev.stagewrite.engine.fraction;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.sql.arithmetic.Rational;
@@ -9,6 +10,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FractionTest {
   private final Random random = new Random(1);
@@ -29,6 +32,58 @@ class FractionTest {
 
   private static Rational toRational(Fraction value) {
     return new Rational(value.getNumerator(), value.getDenominator());
+  }
+
+  private static String encodeFraction(Fraction value) {
+    FractionCodec codec = new FractionCodec();
+    codec.encodeFraction(value);
+    return new String(codec.getBytes(), 0, codec.getLength(), US_ASCII);
+  }
+
+  /** Returns a right operand that the rewrite rule can give {@code opcode}. */
+  private Fraction createOperand(Opcode opcode) {
+    return switch (opcode) {
+      case ROUND, ROUND_EVEN, TRUNCATE, FLOOR, CEILING ->
+          Fraction.ofPowerOfTen(2 - random.nextInt(21));
+      case DIGIT_GROUP -> Fraction.of(1 + random.nextInt(2), 1);
+      default -> createFraction();
+    };
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"STRICT_DIVIDE", "MOVE_POINT_LEFT", "SIMPLIFY"})
+  void vectorsComputeAsFractionsDo(Opcode opcode) {
+    int rowCount = 10_000;
+    FractionVector values = new FractionVector(rowCount);
+    FractionVector operands = new FractionVector(rowCount);
+    String[] expected = new String[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      Fraction left = createFraction();
+      Fraction right = createOperand(opcode);
+      values.setValue(row, left);
+      operands.setValue(row, right);
+      expected[row] = encodeFraction(opcode.applyOperation(left, right));
+    }
+    values.applyOpcode(opcode, operands);
+    assertThat(IntStream.range(0, rowCount).mapToObj(row -> encodeFraction(values.getValue(row))))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void computesAnInvoiceLineWithoutObjects() {
+    FractionVector line = new FractionVector(1, Fraction.of(99_999_999, 100));
+    assertThat(
+            line.applyOpcode(
+                Opcode.MULTIPLY, new FractionVector(1, Fraction.of(108_491_234, 100_000_000))))
+        .isZero();
+    assertThat(line.applyOpcode(Opcode.DIVIDE, new FractionVector(1, Fraction.of(31, 1)))).isZero();
+    assertThat(line.applyOpcode(Opcode.ADD, new FractionVector(1, Fraction.of(495, 100)))).isZero();
+    assertThat(line.applyOpcode(Opcode.ROUND, new FractionVector(1, Fraction.of(1, 10_000))))
+        .isZero();
+    assertThat(line.applyOpcode(Opcode.DIGIT_GROUP, new FractionVector(1, Fraction.ONE))).isZero();
+    assertThat(line.getNumerator(0)).isEqualTo(121_900_000_000_000L);
   }
 
   @Test
@@ -53,10 +108,11 @@ class FractionTest {
     for (int index = 0; index < 10_000; index++) {
       Fraction left = createFraction();
       Fraction right = random.nextBoolean() ? createFraction() : left.add(createFraction());
-      String text = FractionCodec.encodeFraction(left);
-      assertThat(toRational(FractionCodec.decodeFraction(text))).isEqualTo(toRational(left));
-      assertThat(FractionCodec.encodeFraction(left.multiply(Fraction.of(6, 6)))).isEqualTo(text);
-      assertThat(Integer.signum(text.compareTo(FractionCodec.encodeFraction(right))))
+      String text = encodeFraction(left);
+      assertThat(toRational(FractionCodec.decodeFraction(text.getBytes(US_ASCII))))
+          .isEqualTo(toRational(left));
+      assertThat(encodeFraction(left.multiply(Fraction.of(6, 6)))).isEqualTo(text);
+      assertThat(Integer.signum(text.compareTo(encodeFraction(right))))
           .isEqualTo(toRational(left).compareTo(toRational(right)));
     }
   }
@@ -90,10 +146,7 @@ class FractionTest {
                 first % second + 0.0);
         assertThat(left.compareValue(right))
             .isEqualTo(Double.compare(first, second))
-            .isEqualTo(
-                Integer.signum(
-                    FractionCodec.encodeFraction(left)
-                        .compareTo(FractionCodec.encodeFraction(right))));
+            .isEqualTo(Integer.signum(encodeFraction(left).compareTo(encodeFraction(right))));
       }
     }
   }

@@ -221,7 +221,7 @@ public final class ExactArithmeticRule implements NodeMapper {
 
   private List<Item> listFractions(SqlNode container, int rowIndex) {
     return fractionColumns.listAddedValues(container, rowIndex).stream()
-        .map(value -> new Item(value.name(), getFormula(value.term()).toFraction()))
+        .map(value -> new Item(value.name(), fractionColumns.createValue(value)))
         .toList();
   }
 

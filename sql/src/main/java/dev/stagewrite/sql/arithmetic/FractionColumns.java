@@ -1,5 +1,10 @@
 package dev.stagewrite.sql.arithmetic;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.engine.fraction.Opcode;
+import dev.stagewrite.sql.arithmetic.Formula.Binary;
+import dev.stagewrite.sql.arithmetic.Formula.Constant;
 import dev.stagewrite.sql.arithmetic.Formula.Domain;
 import dev.stagewrite.sql.arithmetic.Formula.Operand;
 import dev.stagewrite.sql.arithmetic.NameResolver.GroupKey;
@@ -16,6 +21,8 @@ import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Subquery;
 import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.TableSource.JoinedTables;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +54,14 @@ final class FractionColumns {
       new IdentityHashMap<>();
   private final IdentityHashMap<Select, Map<Integer, SqlExpression>> keysBySelect =
       new IdentityHashMap<>();
+
+  /**
+   * A column with a known denominator has its numerator, which is encoded several times faster. The
+   * factor of any other is 1.
+   */
+  private final IdentityHashMap<OutputColumn, BigInteger> factorsByColumn = new IdentityHashMap<>();
+
+  private final Map<String, BigInteger> factorsByName = new HashMap<>();
   private int additionCount;
 
   FractionColumns(NameResolver names, NodeMapper rewriter, Function<Term, Formula> formulas) {
@@ -59,11 +75,40 @@ final class FractionColumns {
     return additionCount;
   }
 
-  /** Returns a reference to the fraction of {@code exported}. */
-  SqlExpression addColumn(Exported exported) {
-    String name = addColumn(exported.producer(), exported.column());
-    return new ColumnReference(
-        exported.tableName().isEmpty() ? List.of(name) : List.of(exported.tableName(), name));
+  /** Returns the value of {@code exported}, whose column is added when the value is used. */
+  Formula readColumn(Exported exported, Domain domain) {
+    return readColumn(exported.producer(), exported.column(), exported.tableName(), domain);
+  }
+
+  private Formula readColumn(
+      SqlNode producer, OutputColumn column, String tableName, Domain domain) {
+    Supplier<SqlExpression> reference =
+        () -> {
+          String name = addColumn(producer, column);
+          return new ColumnReference(
+              tableName.isEmpty() ? List.of(name) : List.of(tableName, name));
+        };
+    BigInteger denominator = domain.denominator();
+    BigInteger factor =
+        factorsByColumn.computeIfAbsent(
+            column, unused -> denominator == null ? BigInteger.ONE : denominator);
+    return factor.equals(BigInteger.ONE)
+        ? new Operand(reference, true, domain)
+        : new Binary(
+            Opcode.DIVIDE,
+            new Operand(reference, true, Domain.UNKNOWN),
+            new Constant(new BigDecimal(factor)),
+            domain);
+  }
+
+  /** Returns the SQL of an added column. */
+  SqlExpression createValue(NamedTerm value) {
+    Formula formula = formulas.apply(value.term());
+    BigInteger factor = requireNonNull(factorsByName.get(value.name()));
+    return (factor.equals(BigInteger.ONE)
+            ? formula
+            : formula.applyOpcode(Opcode.MULTIPLY, new Constant(new BigDecimal(factor))))
+        .toFraction();
   }
 
   private String addColumn(SqlNode producer, OutputColumn column) {
@@ -71,6 +116,7 @@ final class FractionColumns {
     if (name == null) {
       name = NAME_PREFIX + additionCount++;
       namesByColumn.put(column, name);
+      factorsByName.put(name, requireNonNull(factorsByColumn.get(column)));
       namesByProducer.computeIfAbsent(producer, unused -> new LinkedHashSet<>()).add(name);
       for (Branch branch :
           Stream.concat(column.branches().stream(), column.recursiveBranches().get().stream())
@@ -186,11 +232,7 @@ final class FractionColumns {
               output.name(),
               conversion == null
                   ? Projections.getColumn(items.size())
-                  : conversion.apply(
-                      new Operand(
-                          () -> new ColumnReference(addColumn(query, output)),
-                          true,
-                          Domain.UNKNOWN))));
+                  : conversion.apply(readColumn(query, output, "", Domain.UNKNOWN))));
     }
     // A recursive term also has the fractions that the readers of its CTE need.
     for (NamedTerm value : listAddedValues(outputs.get(0).branches().get(0).container(), 0)) {

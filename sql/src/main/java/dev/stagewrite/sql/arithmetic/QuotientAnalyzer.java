@@ -146,7 +146,7 @@ final class QuotientAnalyzer {
     }
     if (origin instanceof Exported exported) {
       return findDomain(exported.column())
-          .map(domain -> new Operand(() -> fractionColumns.addColumn(exported), true, domain));
+          .map(domain -> fractionColumns.readColumn(exported, domain));
     }
     if (origin instanceof Merged merged) {
       return findOperands(List.of(merged.left(), merged.right()))

@@ -17,10 +17,8 @@ import java.util.function.Supplier;
 
 /** Computes the sum or average of a formula with sums of integers, which any plan can split. */
 final class SumFormulas {
-  /**
-   * The decimal places of each term if the divisors vary. The sum of 10^12 terms then still has 18.
-   */
-  private static final int APPROXIMATE_SCALE = 30;
+  /** Each term has 30 decimal places if the divisors vary. The sum of 10^12 then still has 18. */
+  private static final int DIGIT_GROUP_COUNT = 2;
 
   /** A numerator is split into limbs of this many digits, of which a HUGEINT can sum 10^14. */
   private static final int LIMB_DIGIT_COUNT = 24;
@@ -47,31 +45,29 @@ final class SumFormulas {
   /** Returns the sum, or the average, of {@code term}. */
   Formula sumFormula(Formula term, boolean isAverage) {
     Domain domain = term.domain();
+    Formula finiteTerm =
+        domain.isFinite() ? term : term.applyOpcode(Opcode.FINITE_OR, Constant.ZERO);
+    boolean isApproximate = domain.denominator() == null;
     Constant denominator =
         domain.denominator() == null
-            ? Constant.ofPowerOfTen(APPROXIMATE_SCALE)
+            ? Constant.ofPowerOfTen(DIGIT_GROUP_COUNT * Opcode.DIGIT_GROUP_SIZE)
             : new Constant(new BigDecimal(domain.denominator()));
-    int digitCount = denominator.value().precision() - denominator.value().scale();
-    int limbCount = 2 + Math.floorDiv(digitCount - HIGHEST_LIMB_SCALE - 1, LIMB_DIGIT_COUNT);
-    if (call.isDistinct() && limbCount > 1) {
+    List<Formula> limbs =
+        isApproximate ? splitDigitGroups(finiteTerm) : splitNumerator(finiteTerm, denominator);
+    if (call.isDistinct() && limbs.size() > 1) {
       return Formula.ofUnsupported(call.getName() + "(DISTINCT ...)");
     }
-    Formula numerator =
-        (domain.isFinite() ? term : term.applyOpcode(Opcode.FINITE_OR, Constant.ZERO))
-            .applyOpcode(Opcode.MULTIPLY, denominator)
-            .applyOpcode(Opcode.ROUND, Constant.ONE);
-    List<Formula> limbs = splitLimbs(numerator, limbCount);
+    Constant radix =
+        Constant.ofPowerOfTen(isApproximate ? Opcode.DIGIT_GROUP_SIZE : LIMB_DIGIT_COUNT);
     Formula sum = sumLimb(limbs.get(0));
-    for (Formula limb : limbs.subList(1, limbCount)) {
-      sum =
-          sum.applyOpcode(Opcode.MULTIPLY, Constant.ofPowerOfTen(LIMB_DIGIT_COUNT))
-              .applyOpcode(Opcode.ADD, sumLimb(limb));
+    for (Formula limb : limbs.subList(1, limbs.size())) {
+      sum = sum.applyOpcode(Opcode.MULTIPLY, radix).applyOpcode(Opcode.ADD, sumLimb(limb));
     }
     sum = sum.applyOpcode(Opcode.DIVIDE, denominator);
     Formula count =
         createAggregate("count", 0, () -> limbs.get(0).toCall(FractionFunction.INTEGER));
-    if (domain.denominator() == null) {
-      // This recovers a sum such as 1/3 + 1/6 from its rounded terms.
+    if (isApproximate) {
+      // This recovers a sum such as 1/3 + 1/6 from its truncated terms.
       sum = sum.applyOpcode(Opcode.SIMPLIFY, count.applyOpcode(Opcode.DIVIDE, denominator));
     }
     if (!domain.isFinite()) {
@@ -86,11 +82,23 @@ final class SumFormulas {
     return isAverage ? sum.applyOpcode(Opcode.DIVIDE, count) : sum;
   }
 
-  /** Returns the limbs of {@code numerator}, the highest first. */
-  private static List<Formula> splitLimbs(Formula numerator, int limbCount) {
+  /** Returns the integer part of {@code term}, and then its decimal places, each in a long. */
+  private static List<Formula> splitDigitGroups(Formula term) {
+    List<Formula> limbs = new ArrayList<>(List.of(term.applyOpcode(Opcode.TRUNCATE, Constant.ONE)));
+    for (int number = 1; number <= DIGIT_GROUP_COUNT; number++) {
+      limbs.add(term.applyOpcode(Opcode.DIGIT_GROUP, new Constant(BigDecimal.valueOf(number))));
+    }
+    return limbs;
+  }
+
+  /** Returns the limbs of the integer {@code term * denominator}, the highest first. */
+  private static List<Formula> splitNumerator(Formula term, Constant denominator) {
+    int digitCount = denominator.value().precision() - denominator.value().scale();
+    int limbCount = 2 + Math.floorDiv(digitCount - HIGHEST_LIMB_SCALE - 1, LIMB_DIGIT_COUNT);
     Constant radix = Constant.ofPowerOfTen(LIMB_DIGIT_COUNT);
     List<Formula> limbs = new ArrayList<>();
-    Formula rest = numerator;
+    Formula rest =
+        term.applyOpcode(Opcode.MULTIPLY, denominator).applyOpcode(Opcode.ROUND, Constant.ONE);
     while (limbs.size() < limbCount - 1) {
       limbs.add(0, rest.applyOpcode(Opcode.REMAINDER, radix));
       rest = rest.applyOpcode(Opcode.DIVIDE, radix).applyOpcode(Opcode.TRUNCATE, Constant.ONE);
