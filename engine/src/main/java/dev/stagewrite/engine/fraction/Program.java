@@ -59,7 +59,7 @@ final class Program {
     ByteBuffer data = vector.getData();
     int widthBytes = vector.getWidthBytes();
     boolean isUnsigned = vector.getType().name().startsWith("U");
-    long mask = isUnsigned && widthBytes < Long.BYTES ? (1L << Byte.SIZE * widthBytes) - 1 : -1;
+    long mask = isUnsigned && widthBytes < Long.BYTES ? (1L << (Byte.SIZE * widthBytes)) - 1 : -1;
     Fraction unit = Fraction.ofPowerOfTen(-vector.getScale());
     for (int row = 0; row < rowCount; row++) {
       if (vector.isNull(row)) {
