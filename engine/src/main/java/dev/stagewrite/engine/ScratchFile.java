@@ -126,7 +126,12 @@ public final class ScratchFile implements AutoCloseable {
     long freeBytes = file.path.toFile().getUsableSpace();
     if (sizeBytes > freeBytes) {
       file.deleteFile();
-      throw new IOException("they need " + sizeBytes + " bytes, and " + freeBytes + " are free");
+      throw new IOException(
+          "No space left on device: they need "
+              + sizeBytes
+              + " bytes, and "
+              + freeBytes
+              + " are free");
     }
     return file;
   }

@@ -2,6 +2,7 @@ package dev.stagewrite.exchange;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.stagewrite.core.exchange.CachedCopy;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Job;
@@ -10,6 +11,7 @@ import dev.stagewrite.core.table.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -67,19 +69,40 @@ final class CopyLocator {
             hintedRanges,
             recorded -> {
               LocationHint hint = findHint(recorded);
-              if (hint != null && !failedLocations.contains(hint.location())) {
-                copies.put(recorded.batchIndex(), hint.relocateRange(recorded));
+              if (hint != null) {
+                // A hint is not rewritten when its object is uploaded.
+                Location location =
+                    storage
+                        .findReplacement(recorded.location(), recorded.batchIndex())
+                        .map(Replacement::location)
+                        .filter(CachedCopy.getStoredLocation(hint.location())::equals)
+                        .orElse(hint.location());
+                if (chooseLocation(location, failedLocations).isPresent()) {
+                  copies.put(
+                      recorded.batchIndex(), hint.relocateRange(recorded).withLocation(location));
+                }
               }
             });
-    copies.values().removeIf(copy -> failedLocations.contains(copy.location()));
-    copies.replaceAll(
-        (index, copy) ->
-            storage
-                .findCachedCopy(copy.location())
-                .filter(cached -> !failedLocations.contains(cached))
-                .map(copy::withLocation)
-                .orElse(copy));
+    for (ObjectRange recorded : recordedRanges) {
+      copies.computeIfPresent(
+          recorded.batchIndex(),
+          (index, copy) ->
+              chooseLocation(copy.location(), failedLocations)
+                  .map(copy::withLocation)
+                  .orElse(null));
+    }
     return copies;
+  }
+
+  /** Chooses between an object's copies on a worker, which is preferred, and in the store. */
+  private Optional<Location> chooseLocation(Location location, Set<Location> failedLocations) {
+    ExchangeStorage storage = environment.exchange();
+    return failedLocations.contains(location)
+        ? storage.findEvictedCopy(location).filter(stored -> !failedLocations.contains(stored))
+        : storage
+            .findCachedCopy(location)
+            .filter(cached -> !failedLocations.contains(cached))
+            .or(() -> Optional.of(location));
   }
 
   private @Nullable LocationHint findHint(ObjectRange recorded) {

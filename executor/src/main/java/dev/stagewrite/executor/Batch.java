@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * the other two wait for the store.
  */
 public final class Batch implements RunnableBatch {
+  /** The fetched input and the output's spool. How much a query spills is not known ahead. */
+  private static final int SCRATCH_BYTES_PER_INPUT_BYTE = 2;
+
   private final BatchRunner runner;
+  private final DiskReservation scratchReservation;
   private final BatchTask task;
   private volatile BatchComputation computation;
 
@@ -51,6 +55,7 @@ public final class Batch implements RunnableBatch {
   Batch(BatchRunner runner, BatchTask task) {
     this.runner = runner;
     this.task = task;
+    this.scratchReservation = new DiskReservation(runner.getJob().getTable().getEnvironment());
     this.computation = runner.createComputation(task, this::checkNotCancelled);
   }
 
@@ -101,7 +106,7 @@ public final class Batch implements RunnableBatch {
   @Override
   public synchronized void fetchInput() {
     try {
-      runPhase(Phase.FETCH, this::fetchSources);
+      runPhase(Phase.FETCH, this::runFetch);
     } catch (ExchangeLostException e) {
       existingRecord =
           task.lostRecord() != null
@@ -120,6 +125,19 @@ public final class Batch implements RunnableBatch {
   @Override
   public boolean isEvaluatingJoinFilter() {
     return runner.getFetcher().isEvaluatingJoinFilter();
+  }
+
+  private void runFetch() {
+    scratchReservation.reserveBytes(SCRATCH_BYTES_PER_INPUT_BYTE * getInputSizeBytes());
+    try {
+      fetchSources();
+    } catch (StagewriteException | UncheckedIOException e) {
+      if (!runner.getDiskReservation().reserveDiskAfter(e)) {
+        throw e;
+      }
+      closeInput();
+      fetchSources();
+    }
   }
 
   private void fetchSources() {
@@ -152,6 +170,7 @@ public final class Batch implements RunnableBatch {
     if (existingRecord == null) {
       runPhase(Phase.COMPUTE, this::runComputation);
       closeInput();
+      scratchReservation.close();
     }
   }
 
@@ -259,7 +278,7 @@ public final class Batch implements RunnableBatch {
         return;
       }
       isClosed = true;
-      try {
+      try (scratchReservation) {
         closeInput();
         computation.close();
       } finally {

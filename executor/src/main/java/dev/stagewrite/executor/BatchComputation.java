@@ -8,6 +8,7 @@ import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.StagePlan;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,6 +48,7 @@ final class BatchComputation implements AutoCloseable {
   private final BatchTask task;
   private final EnginePool engines;
   private final MemoryPool memoryPool;
+  private final DiskReservation diskReservation;
   private final Supplier<BatchSink> sinkFactory;
   private final Runnable checkCancellation;
   private final AtomicReference<@Nullable Engine> runningEngine = new AtomicReference<>();
@@ -60,11 +62,13 @@ final class BatchComputation implements AutoCloseable {
       BatchTask task,
       EnginePool engines,
       MemoryPool memoryPool,
+      DiskReservation diskReservation,
       Supplier<BatchSink> sinkFactory,
       Runnable checkCancellation) {
     this.task = task;
     this.engines = engines;
     this.memoryPool = memoryPool;
+    this.diskReservation = diskReservation;
     this.sinkFactory = sinkFactory;
     this.checkCancellation = checkCancellation;
     this.sink = sinkFactory.get();
@@ -89,8 +93,9 @@ final class BatchComputation implements AutoCloseable {
         (isDivisible && !task.readsSortRanges() ? DIVISIBLE_STRATEGIES : INDIVISIBLE_STRATEGIES)
             .iterator();
     int minimumPassCount = isDivisible ? PassSizer.choosePassCount(task, sources) : 1;
+    Strategy strategy = strategies.next();
+    boolean hasReservedDisk = false;
     while (true) {
-      Strategy strategy = strategies.next();
       try (MemoryPool.Reservation memory =
           strategy.needsMaximumMemory()
               ? memoryPool.reserveMaximum(checkCancellation)
@@ -98,22 +103,30 @@ final class BatchComputation implements AutoCloseable {
         int threadCount =
             (int) Math.min(memory.getAvailableSlotCount(), countUsefulThreads(sources));
         runOnEngine(
-            engines.acquireEngine(threadCount, memory.getShareCount()),
+            engines.acquireEngine(threadCount, memory.getShareCount(), hasReservedDisk),
             sources,
             minimumPassCount * strategy.passFactor());
         return;
-      } catch (StagewriteException e) {
-        // DuckDB reports the class of an error only as a prefix of its message.
-        if (!strategies.hasNext()
-            || !String.valueOf(e.getMessage()).startsWith("Out of Memory Error")) {
-          throw explainFailure(sources, e);
+      } catch (StagewriteException | UncheckedIOException e) {
+        if (!hasReservedDisk && diskReservation.reserveDiskAfter(e)) {
+          LOGGER.info("Batch {} ran out of disk space; running it again", task.batchIndex());
+          hasReservedDisk = true;
+        } else if (strategies.hasNext() && isOutOfMemory(e)) {
+          LOGGER.info(
+              "Batch {} ran out of memory with {}; running it again", task.batchIndex(), strategy);
+          strategy = strategies.next();
+        } else {
+          throw e instanceof StagewriteException failure ? explainFailure(sources, failure) : e;
         }
-        LOGGER.info(
-            "Batch {} ran out of memory with {}; running it again", task.batchIndex(), strategy);
         sink.close();
         sink = sinkFactory.get();
       }
     }
+  }
+
+  /** DuckDB reports the class of an error only as a prefix of its message. */
+  private static boolean isOutOfMemory(RuntimeException failure) {
+    return String.valueOf(failure.getMessage()).startsWith("Out of Memory Error");
   }
 
   private long countUsefulThreads(List<BatchSource> sources) {

@@ -42,6 +42,9 @@ public final class BatchRunner implements AutoCloseable {
   private final ScratchSpace scratchSpace;
   private final ReductionTracker reductions;
 
+  /** Takes the whole disk once a batch has run out of space, because the next ones would too. */
+  private final DiskReservation diskReservation;
+
   /**
    * Counts the runner itself and each open batch. The last one to close frees the shared resources.
    */
@@ -96,6 +99,7 @@ public final class BatchRunner implements AutoCloseable {
     }
     this.engines = new EnginePool(plan.session(), settings, engineCache);
     this.memoryPool = memoryPool;
+    this.diskReservation = new DiskReservation(job.getTable().getEnvironment());
     this.reductions = new ReductionTracker(plan.sizing().slotCount());
     this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
     this.fetcher =
@@ -199,13 +203,22 @@ public final class BatchRunner implements AutoCloseable {
     return job;
   }
 
+  DiskReservation getDiskReservation() {
+    return diskReservation;
+  }
+
   SourceFetcher getFetcher() {
     return fetcher;
   }
 
   BatchComputation createComputation(BatchTask task, Runnable checkCancellation) {
     return new BatchComputation(
-        task, engines, memoryPool, () -> createSink(task, checkCancellation), checkCancellation);
+        task,
+        engines,
+        memoryPool,
+        diskReservation,
+        () -> createSink(task, checkCancellation),
+        checkCancellation);
   }
 
   private BatchSink createSink(BatchTask task, Runnable checkCancellation) {
@@ -234,7 +247,8 @@ public final class BatchRunner implements AutoCloseable {
 
   void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
-      try (scratchSpace) {
+      try (scratchSpace;
+          diskReservation) {
         engines.close();
         fetcher.close();
       }

@@ -65,7 +65,7 @@ public final class EngineCache implements AutoCloseable {
     addEngine(engine, true);
   }
 
-  private BatchEngine createEngine(EngineSettings settings) {
+  BatchEngine createEngine(EngineSettings settings) {
     return new BatchEngine(Session.startEngine(settings, engineFactory), settings);
   }
 

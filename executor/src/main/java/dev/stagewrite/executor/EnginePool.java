@@ -26,6 +26,11 @@ final class EnginePool implements AutoCloseable {
    * slots, which the caller releases or closes.
    */
   BatchEngine acquireEngine(int threadCount, int shareCount) {
+    return acquireEngine(threadCount, shareCount, false);
+  }
+
+  /** If {@code mustBeNew}, its spill limit follows from the space that is free now. */
+  BatchEngine acquireEngine(int threadCount, int shareCount, boolean mustBeNew) {
     long memoryBytes = slotSettings.memoryLimitBytes() * shareCount;
     EngineSettings settings =
         slotSettings
@@ -33,11 +38,12 @@ final class EnginePool implements AutoCloseable {
             .withThreadCount(
                 (int)
                     Math.max(1, Math.min(threadCount, memoryBytes / MINIMUM_THREAD_MEMORY_BYTES)));
-    BatchEngine idleEngine = settings.equals(slotSettings) ? idleEngines.poll() : null;
+    BatchEngine idleEngine =
+        !mustBeNew && settings.equals(slotSettings) ? idleEngines.poll() : null;
     if (idleEngine != null) {
       return idleEngine;
     }
-    BatchEngine engine = cache.takeEngine(settings);
+    BatchEngine engine = mustBeNew ? cache.createEngine(settings) : cache.takeEngine(settings);
     try {
       session.defineClock(engine.getEngine());
     } catch (RuntimeException e) {

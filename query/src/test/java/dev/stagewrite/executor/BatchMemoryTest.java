@@ -3,7 +3,13 @@ package dev.stagewrite.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
+import dev.stagewrite.core.exchange.ExchangeMode;
+import dev.stagewrite.core.exchange.ExchangeSettings;
+import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.EngineSettings;
 import dev.stagewrite.engine.MemoryPool;
@@ -12,9 +18,15 @@ import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StageHints;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +77,62 @@ class BatchMemoryTest {
     new Committer(job).commitJob();
     fixture.assertExpectedRows();
     return usedSettings;
+  }
+
+  @Test
+  void evictsExchangeDataWhenABatchCannotSpill() throws IOException {
+    int rows =
+        fixture.addStage(
+            "SELECT range AS k, repeat(md5(range::VARCHAR), 8) AS v FROM range(400000)",
+            List.of("k"));
+    int result =
+        fixture.addStage(
+            "SELECT max(n) AS n, max(w) AS w FROM (SELECT row_number() OVER (ORDER BY v) AS n, v AS w FROM x)",
+            List.of(),
+            Reproducibility.SAME_ROWS,
+            StageHints.NONE,
+            new ExchangeSource("x", rows, ReadMode.WHOLE));
+    Job opened = fixture.openJob(new SizingSettings(1, Long.MAX_VALUE, 0), true);
+    ExchangeStorage storage =
+        ExchangeStorage.fromVariables(
+            new ExchangeSettings(
+                ExchangeMode.WORKERS,
+                Files.createDirectory(directory.resolve("exchange")).toString(),
+                new WorkerAddress(false, "127.0.0.1", 1, "0")),
+            Map.of("STAGEWRITE_TOKEN", "test-token"));
+    Table table = opened.getTable();
+    Job job =
+        Job.load(
+            Table.at(table.getEnvironment().withExchange(storage), table.getLocation()),
+            opened.getId());
+    ExchangeDirectory disk = storage.findDirectory().orElseThrow();
+    AtomicInteger fullDiskCount = new AtomicInteger();
+    // The disk has no space for spilling while it holds exchange data.
+    Function<EngineSettings, Engine> engineFactory =
+        settings -> {
+          boolean isFull =
+              Stream.of(disk.getRoot().toFile().listFiles())
+                  .flatMap(stage -> disk.listObjects(stage.toPath()).stream())
+                  .anyMatch(disk::hasFile);
+          fullDiskCount.addAndGet(isFull ? 1 : 0);
+          return new Engine(isFull ? settings.withSpillLimitBytes(1) : settings);
+        };
+
+    for (int stageIndex : List.of(rows, result)) {
+      try (BatchRunner runner =
+          new BatchRunner(
+              job,
+              EngineSettings.of(directory, 1).withMemoryLimitBytes(SLOT_BYTES),
+              new EngineCache(0, engineFactory),
+              new MemoryPool(1))) {
+        JobRunner.runBatches(runner, JobRunner.resolveBatches(job, stageIndex));
+      }
+    }
+
+    new Committer(job).commitJob();
+    fixture.assertExpectedRows();
+    assertThat(fullDiskCount).hasValue(1);
+    assertThat(disk.hasReservedSpace()).isTrue();
   }
 
   @Test

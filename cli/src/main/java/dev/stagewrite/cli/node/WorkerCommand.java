@@ -6,11 +6,13 @@ import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.worker.Worker;
+import dev.stagewrite.cluster.worker.WorkerDrain;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.ScratchDirectory;
 import java.nio.file.Path;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Option;
     name = "worker",
     description = {
       "Runs one worker for the coordinators in STAGEWRITE_COORDINATORS.",
-      "On SIGTERM it gives back the batches that it has not started, and finishes the others."
+      "On SIGTERM it gives back the batches that it has not started, finishes the others, and uploads its exchange data."
     },
     footer = {
       "%nExample:",
@@ -67,7 +69,8 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--drain-timeout",
       paramLabel = "DURATION",
-      description = "How long running batches may take after SIGTERM (default 25s).")
+      description =
+          "How long running batches, or any one upload, may take after SIGTERM (default 25s).")
   private String drainTimeout = "25s";
 
   /** For the launcher's training run, which must load every class in one JVM. */
@@ -115,7 +118,8 @@ public final class WorkerCommand implements Callable<Integer> {
             slotCount);
     ListenOptions.runUntilTerminated(
         () -> {
-          worker.drainAttempts(timeout);
+          new WorkerDrain(worker, new ExchangeEvictor(environment, exchangeServer.getDirectory()))
+              .drainWorker(timeout);
           server.close();
           worker.close();
           exchangeServer.close();

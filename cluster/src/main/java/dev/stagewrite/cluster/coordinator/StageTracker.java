@@ -6,7 +6,6 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.api.StageProgress;
-import dev.stagewrite.cluster.exchange.ExchangeCleaner;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.RecordCache;
@@ -24,6 +23,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.Stage;
+import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.maintenance.ExchangeReleaser;
 import dev.stagewrite.exchange.StageCopies;
 import java.util.ArrayList;
@@ -208,7 +208,7 @@ final class StageTracker implements JobListener {
     for (int stageIndex : releaser.releaseStages(committer::isStageComplete)) {
       // Once all stages are complete, workers wait for the end of the job instead.
       if (!IntStream.range(0, job.getPlan().stages().size()).allMatch(committer::isStageComplete)) {
-        ExchangeCleaner.markReleased(job, stageIndex);
+        ExchangeEvictor.markReleased(job, stageIndex);
       }
     }
   }

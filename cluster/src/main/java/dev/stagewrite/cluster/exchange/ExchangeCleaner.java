@@ -5,13 +5,7 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.exchange.WorkerAddress;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobState;
-import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.job.StageLayout;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.engine.ScratchDirectory;
@@ -46,7 +40,7 @@ public final class ExchangeCleaner implements AutoCloseable {
     boolean hasSuspended;
   }
 
-  private final Environment environment;
+  private final ExchangeEvictor evictor;
   private final ExchangeDirectory directory;
   private final WorkerAddress address;
   private final Map<ExchangeDirectory.Owner, Schedule> schedules = new HashMap<>();
@@ -59,24 +53,10 @@ public final class ExchangeCleaner implements AutoCloseable {
 
   public ExchangeCleaner(
       Environment environment, ExchangeDirectory directory, WorkerAddress address) {
-    this.environment = environment;
+    this.evictor = new ExchangeEvictor(environment, directory);
     this.directory = directory;
     this.address = address;
     ThreadPools.scheduleRepeatedly(executor, Duration.ofMillis(TICK_MILLIS), this::checkStages);
-  }
-
-  /** Tells the workers to delete their files of a stage that was released (rule 15). */
-  public static void markReleased(Job job, int stageIndex) {
-    job.getTable()
-        .getStore()
-        .putObject(
-            getReleaseMarker(job.getStageLayout(stageIndex)),
-            Payload.of(new byte[0]).withReserveAccess(),
-            WriteCondition.NONE);
-  }
-
-  private static Location getReleaseMarker(StageLayout layout) {
-    return layout.getExchangeIndex("released");
   }
 
   private void checkStages() {
@@ -93,36 +73,21 @@ public final class ExchangeCleaner implements AutoCloseable {
         }
       }
     } catch (IOException | RuntimeException e) {
-      LOGGER.warn("Cannot check the exchange data in {}: {}", directory.root(), e.toString());
+      LOGGER.warn("Cannot check the exchange data in {}: {}", directory.getRoot(), e.toString());
     }
   }
 
   private void checkStage(ExchangeDirectory.Owner owner, Path path, Schedule schedule)
       throws IOException {
-    Table table = Table.at(environment, owner.table());
-    StageLayout layout =
-        new StageLayout(
-            table.getLayout(), owner.jobId(), owner.stageIndex(), owner.generation(), false);
-    boolean isCurrent =
-        new JobStateMachine(table, owner.jobId())
-            .findState()
-            .map(JobStateMachine.Observation::state)
-            .filter(
-                state ->
-                    state.status() == JobState.Status.OPEN
-                        || state.status() == JobState.Status.COMMITTING)
-            .filter(
-                state ->
-                    owner.stageIndex() < state.generations().size()
-                        && state.getGeneration(owner.stageIndex()) == owner.generation())
-            .isPresent();
-    if (!isCurrent || table.getStore().headObject(getReleaseMarker(layout)).isPresent()) {
+    if (!evictor.isNeeded(owner)) {
       ScratchDirectory.deleteRecursively(path);
       schedules.remove(owner);
     } else if (!schedule.hasSuspended
-        && table
+        && Table.at(evictor.environment(), owner.table())
             .getStore()
-            .headObject(ExchangeStorage.getUnreachableMarker(layout.getExchangePrefix(), address))
+            .headObject(
+                ExchangeStorage.getUnreachableMarker(
+                    evictor.getStageLayout(owner).getExchangePrefix(), address))
             .isPresent()) {
       LOGGER.warn(
           "Another worker cannot reach {}:{}, so exchange data goes to the store for {} s; check --advertised-host and --exchange-port",

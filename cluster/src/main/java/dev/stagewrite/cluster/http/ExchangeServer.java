@@ -73,7 +73,11 @@ public final class ExchangeServer implements AutoCloseable {
 
   /** Returns what a process of this worker needs to store its exchange data in {@code mode}. */
   public ExchangeSettings toSettings(ExchangeMode mode) {
-    return new ExchangeSettings(mode, directory.root().toString(), address);
+    return new ExchangeSettings(mode, directory.getRoot().toString(), address);
+  }
+
+  public ExchangeDirectory getDirectory() {
+    return directory;
   }
 
   private int bindPort() {

@@ -33,7 +33,8 @@ final class MessageEncoder {
                 events.computed(),
                 List.of(),
                 events.outputSizes(),
-                events.isDraining())));
+                events.isDraining(),
+                events.storedObjects())));
     for (WorkerMessage.Report report : events.reports()) {
       content = encodeReport(events, report);
       if (content.length > limitBytes) {

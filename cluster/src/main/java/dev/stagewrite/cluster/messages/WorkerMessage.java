@@ -1,8 +1,12 @@
 package dev.stagewrite.cluster.messages;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.storage.Location;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     CoordinatorMessage#STANDBY_EPOCH} without one
  * @param registration present in the first message of each connection and epoch
  * @param isDraining whether the worker accepts no further assignments
+ * @param storedObjects the keys to which it has uploaded exchange objects of its disk
  */
 public record WorkerMessage(
     long epoch,
@@ -22,7 +27,21 @@ public record WorkerMessage(
     List<Computed> computed,
     List<Report> reports,
     List<OutputSize> outputSizes,
-    boolean isDraining) {
+    boolean isDraining,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Location> storedObjects) {
+  /** Creates a message without stored objects. */
+  public WorkerMessage(
+      long epoch,
+      @Nullable Registration registration,
+      List<InputSize> inputSizes,
+      List<Computed> computed,
+      List<Report> reports,
+      List<OutputSize> outputSizes,
+      boolean isDraining) {
+    this(epoch, registration, inputSizes, computed, reports, outputSizes, isDraining, List.of());
+  }
+
   /**
    * The whole state of a worker, from which a coordinator adopts the attempts that its predecessor
    * assigned.

@@ -6,9 +6,9 @@ import dev.stagewrite.core.exchange.CachedCopy;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.storage.Location;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +17,13 @@ import java.util.Set;
 /** The workers that hold the current copies of one job's exchange objects. */
 final class CopyDirectory {
   private final Map<Integer, String> holderByBatch = new HashMap<>();
-  private final Map<String, Set<Integer>> batchesByHolder = new HashMap<>();
+
+  /**
+   * The hash code of each object's location, by batch index. It tells the attempts of a batch apart
+   * in a fiftieth of the memory; after a collision, a consumer reports the object as lost.
+   */
+  private final Map<String, Map<Integer, Integer>> objectsByHolder = new HashMap<>();
+
   private final Map<Integer, Replacement> replacementByBatch = new HashMap<>();
 
   /** Takes the location in a batch's record, unless that object has been replaced. */
@@ -35,7 +41,7 @@ final class CopyDirectory {
   void removeCopy(int batchIndex) {
     String previous = holderByBatch.remove(batchIndex);
     if (previous != null) {
-      requireNonNull(batchesByHolder.get(previous)).remove(batchIndex);
+      requireNonNull(objectsByHolder.get(previous)).remove(batchIndex);
     }
   }
 
@@ -44,15 +50,39 @@ final class CopyDirectory {
     // The loss of a cached copy is announced, but needs no recomputation.
     CachedCopy.findLocation(location)
         .flatMap(WorkerAddress::findHolder)
-        .ifPresent(holder -> batchesByHolder.putIfAbsent(holder.instanceId(), new HashSet<>()));
+        .ifPresent(holder -> objectsByHolder.putIfAbsent(holder.instanceId(), new HashMap<>()));
     WorkerAddress.findHolder(location)
         .ifPresent(
             holder -> {
               holderByBatch.put(batchIndex, holder.instanceId().intern());
-              batchesByHolder
-                  .computeIfAbsent(holder.instanceId(), unused -> new HashSet<>())
-                  .add(batchIndex);
+              objectsByHolder
+                  .computeIfAbsent(holder.instanceId(), unused -> new HashMap<>())
+                  .put(batchIndex, location.uri().hashCode());
             });
+  }
+
+  /** Returns a replacement for each current object of {@code holder} that is among the uploads. */
+  List<Replacement> matchUploads(String holder, List<Location> storedLocations) {
+    Map<Integer, Integer> hashByBatch = objectsByHolder.getOrDefault(holder, Map.of());
+    if (hashByBatch.isEmpty()) {
+      return List.of();
+    }
+    Map<Integer, Location> uploadByHash = new HashMap<>();
+    for (Location stored : storedLocations) {
+      CachedCopy.findLocation(stored)
+          .ifPresent(local -> uploadByHash.put(local.uri().hashCode(), stored));
+    }
+    List<Replacement> replacements = new ArrayList<>();
+    hashByBatch.forEach(
+        (index, hash) -> {
+          Location stored = uploadByHash.get(hash);
+          Replacement previous = replacementByBatch.get(index);
+          if (stored != null) {
+            replacements.add(
+                new Replacement(index, stored, previous == null || previous.hasRecordedSegments()));
+          }
+        });
+    return replacements;
   }
 
   boolean hasReplacement(int batchIndex) {
@@ -69,13 +99,13 @@ final class CopyDirectory {
 
   /** Returns the instance ids of the workers that hold or have held an object. */
   Set<String> getHolders() {
-    return batchesByHolder.keySet();
+    return objectsByHolder.keySet();
   }
 
   /** Returns the batches whose objects are on {@code holders}, those of the last stage first. */
   List<Integer> listBatches(Set<String> holders) {
     return holders.stream()
-        .flatMap(holder -> batchesByHolder.getOrDefault(holder, Set.of()).stream())
+        .flatMap(holder -> objectsByHolder.getOrDefault(holder, Map.of()).keySet().stream())
         .sorted(Comparator.reverseOrder())
         .toList();
   }

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.exchange.StageCopies;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,17 @@ final class LossMonitor {
     job.recovery.copies.addReplacement(replacement);
     LossUpdate update = new LossUpdate(null, List.of(replacement));
     dispatcher.workers.forEach(worker -> worker.enqueueLossUpdate(update));
+  }
+
+  /** Replaces the objects that a worker has uploaded, so that its exit does not lose them. */
+  void addStoredObjects(WorkerSession worker, List<Location> storedLocations) {
+    if (worker.instanceId != null && !storedLocations.isEmpty()) {
+      for (JobSchedule job : dispatcher.jobs) {
+        job.recovery.copies.matchUploads(worker.instanceId, storedLocations).stream()
+            .filter(replacement -> !job.isMissing(replacement.batchIndex()))
+            .forEach(replacement -> addReplacement(job, replacement));
+      }
+    }
   }
 
   /** Takes the copies that one stage of a resumed job had before this term. */

@@ -71,6 +71,7 @@ final class ReportHandler {
         applyReport(delivery, report, nowNanos);
       }
     }
+    lossMonitor.addStoredObjects(worker, message.storedObjects());
     applyOutputSizes(worker, message.outputSizes(), nowNanos);
     if (hasQueuedRecoveryWork) {
       // Many batches may have been queued, which must not all go to this worker.

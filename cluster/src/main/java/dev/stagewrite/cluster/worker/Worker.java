@@ -12,6 +12,7 @@ import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.EngineVersion;
 import dev.stagewrite.engine.ScratchDirectory;
@@ -65,6 +66,7 @@ public final class Worker
   private final List<WorkerMessage.InputSize> unsentInputSizes = new ArrayList<>();
   private final List<WorkerMessage.Computed> unsentComputed = new ArrayList<>();
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
+  private final List<Location> unsentStoredObjects = new ArrayList<>();
   private @Nullable Link activeLink;
   private long activeEpoch;
   private boolean needsRegistration;
@@ -333,6 +335,11 @@ public final class Worker
     scheduleSend();
   }
 
+  /** Reports the upload of an exchange object with the next heartbeat. */
+  synchronized void addStoredObject(Location location) {
+    unsentStoredObjects.add(location);
+  }
+
   /** Events that occur before the sender thread runs share one message. */
   private void scheduleSend() {
     if (isSendScheduled.compareAndSet(false, true)) {
@@ -340,7 +347,7 @@ public final class Worker
     }
   }
 
-  private void sendMessage() {
+  void sendMessage() {
     synchronized (sendLock) {
       Link link;
       WorkerMessage message;
@@ -358,7 +365,9 @@ public final class Worker
                 List.copyOf(unsentComputed),
                 List.copyOf(unsentReports.values()),
                 executor.getUsage().slotHolders(),
-                isDraining);
+                isDraining,
+                List.copyOf(unsentStoredObjects));
+        unsentStoredObjects.clear();
         needsRegistration = false;
         unsentInputSizes.clear();
         unsentComputed.clear();

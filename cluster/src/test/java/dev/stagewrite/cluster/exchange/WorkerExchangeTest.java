@@ -3,16 +3,21 @@ package dev.stagewrite.cluster.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.ReplayCause;
+import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.cluster.worker.Worker;
+import dev.stagewrite.cluster.worker.WorkerDrain;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
@@ -28,6 +33,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +44,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +57,8 @@ class WorkerExchangeTest {
   private static final int FILE_COUNT = 4;
 
   private final List<ExchangeServer> servers = new ArrayList<>();
+  private final List<WorkerDrain> drains = new ArrayList<>();
+  private Coordinator coordinator;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Set<Location> storedExchangeObjects = ConcurrentHashMap.newKeySet();
   private final Set<InterceptingObjectStore.Operation> hintOperations =
@@ -66,14 +75,15 @@ class WorkerExchangeTest {
   void startCoordinator() {
     cluster = new ClusterFixture(directory);
     resources.push(cluster);
-    cluster.startCoordinator(
-        "_cluster",
-        (operation, location) -> {
-          if (operation == InterceptingObjectStore.Operation.PUT
-              && location.uri().contains("/stages/1-")) {
-            beforeSecondStage.run();
-          }
-        });
+    coordinator =
+        cluster.startCoordinator(
+            "_cluster",
+            (operation, location) -> {
+              if (operation == InterceptingObjectStore.Operation.PUT
+                  && location.uri().contains("/stages/1-")) {
+                beforeSecondStage.run();
+              }
+            });
   }
 
   @AfterEach
@@ -123,6 +133,58 @@ class WorkerExchangeTest {
         .contains(InterceptingObjectStore.Operation.PUT)
         .doesNotContain(InterceptingObjectStore.Operation.GET);
     assertThat(storedExchangeObjects).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recomputesNothingOfADrainedWorker(boolean hasFailover) throws Exception {
+    cluster.startCoordinator();
+    WorkerServer connection = startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    beforeSecondStage =
+        () -> {
+          beforeSecondStage = () -> {};
+          drains.get(0).drainWorker(Duration.ofMinutes(1));
+          connection.close();
+          servers.get(0).close();
+          if (hasFailover) {
+            coordinator.close();
+          }
+        };
+
+    JobProgress progress = runJob();
+
+    assertThat(storedExchangeObjects).isNotEmpty();
+    assertThat(hasReadFromStore).isTrue();
+    assertThat(hintOperations).isEmpty();
+    assertThat(progress.replayCountsByCause()).doesNotContainKey(ReplayCause.RECOVERY);
+  }
+
+  @Test
+  void readsEvictedObjectsFromTheStore() throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    beforeSecondStage =
+        () -> {
+          for (ExchangeServer server : servers) {
+            server.getDirectory().addReservedBytes(Long.MAX_VALUE / 2);
+            new ExchangeEvictor(cluster.getEnvironment(), server.getDirectory()).evictObjects();
+          }
+          assertThat(sumDiskBytes()).isLessThan(10_000);
+        };
+
+    JobProgress progress = runJob();
+
+    assertThat(hintOperations).isEmpty();
+    assertThat(progress.replayCountsByCause()).doesNotContainKey(ReplayCause.RECOVERY);
+  }
+
+  private long sumDiskBytes() {
+    return servers.stream()
+        .flatMap(server -> Stream.of(server.getDirectory().getRoot().toFile().listFiles()))
+        .flatMap(stage -> Stream.of(stage.listFiles()))
+        .mapToLong(File::length)
+        .sum();
   }
 
   @ParameterizedTest
@@ -203,6 +265,7 @@ class WorkerExchangeTest {
                         Objects.toString(certificate, "")))),
             new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
     resources.push(worker);
+    drains.add(new WorkerDrain(worker, new ExchangeEvictor(environment, server.getDirectory())));
     WorkerServer connection =
         new WorkerServer(
             worker,
@@ -213,9 +276,11 @@ class WorkerExchangeTest {
     return connection;
   }
 
-  private void runJob() throws Exception {
-    cluster.createClient().runJob(JobSubmission.of(createRequest("job")), update -> {});
+  private JobProgress runJob() throws Exception {
+    JobProgress progress =
+        cluster.createClient().runJob(JobSubmission.of(createRequest("job")), update -> {});
     cluster.assertAllRowsOnce("result", FILE_COUNT * 1000);
+    return progress;
   }
 
   /** Each id has one row in each file, and appears in the result only if all of them meet. */

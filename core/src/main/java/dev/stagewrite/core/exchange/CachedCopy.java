@@ -16,6 +16,11 @@ public final class CachedCopy {
 
   private CachedCopy() {}
 
+  /** Returns the key at which the store may have the object {@code local} of a worker's disk. */
+  public static Location getStoredLocation(Location local) {
+    return new Location(local.uri() + SUFFIX);
+  }
+
   /** Returns the location of the cached copy of {@code stored}, if it was written with one. */
   public static Optional<Location> findLocation(Location stored) {
     String uri = stored.uri();

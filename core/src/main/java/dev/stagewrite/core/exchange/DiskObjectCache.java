@@ -57,7 +57,7 @@ final class DiskObjectCache {
   }
 
   DiskObjectCache(ExchangeDirectory directory) {
-    this(directory, directory.root().toFile()::getUsableSpace);
+    this(directory, directory.getRoot().toFile()::getUsableSpace);
   }
 
   DiskObjectCache(ExchangeDirectory directory, LongSupplier freeBytes) {
@@ -102,7 +102,7 @@ final class DiskObjectCache {
         Location copy = new Location(location.uri() + "." + UUID.randomUUID());
         directory.writeFile(
             owner,
-            copy,
+            new ExchangeDirectory.LocalObject(copy, true),
             sizeBytes,
             channel -> store.readRange(location, null, 0, sizeBytes, RangeSink.of(channel)));
         object.file = directory.getFile(copy);

@@ -127,7 +127,11 @@ public final class ExchangeStorage {
       try {
         worker
             .directory()
-            .writeFile(owner, CachedCopy.findLocation(location).orElse(location), payload);
+            .writeFile(
+                owner,
+                new ExchangeDirectory.LocalObject(
+                    CachedCopy.findLocation(location).orElse(location), isReplicated),
+                payload);
         isFallingBack.set(false);
         if (isReplicated) {
           store.putObject(location, payload, WriteCondition.NONE);
@@ -152,6 +156,21 @@ public final class ExchangeStorage {
   public Optional<Location> findCachedCopy(Location location) {
     return CachedCopy.findLocation(location)
         .filter(copy -> worker != null && !isDeclaredLost(copy));
+  }
+
+  /**
+   * Returns where the store has an object if its worker has evicted it. A worker that the
+   * coordinator has declared lost has no such copies beyond the announced ones.
+   */
+  public Optional<Location> findEvictedCopy(Location location) {
+    return WorkerObject.findObject(location)
+        .filter(object -> !isDeclaredLost(location))
+        .map(object -> CachedCopy.getStoredLocation(location));
+  }
+
+  /** Returns the directory of this worker's objects; empty in a process that is no worker. */
+  public Optional<ExchangeDirectory> findDirectory() {
+    return Optional.ofNullable(worker).map(Worker::directory);
   }
 
   /** Takes what the coordinator has announced. */
