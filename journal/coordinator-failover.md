@@ -126,3 +126,14 @@ The same job now recovers in a heap of 512 MB.
 The lease counts each job's unfinished recoveries, and the fourth coordinator suspends the job. Jobs that were
 loading when a coordinator stopped load one at a time, so that only the cause reaches the limit. A stop while batches
 run is not counted: repeated machine failures would then suspend healthy jobs.
+
+## Slow writes
+
+One renewal that the store delayed by 4 s moved the lease, because the holder had one request in flight and the standby's reads stayed fast.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | Delays the takeover after every pause. |
+| Defer a takeover while most workers hear the holder | They also hear a holder that is cut off from the store, which must be replaced within seconds. |
+| Hedge the renewal | Chosen for a single slow request. The copies have the same content and condition, and no ETag repeats, so at most one is applied. The others look like a lost response, which the holder already resolves by a read. A successful renewal still proves that the lease was held after the call began. |
+| The standby writes too | Chosen for a store that delays all writes. From the fourth unchanged read on, each read is followed by a write to the same key whose condition fails. Six of them precede a takeover, so the holder's four copies have six write latencies in which one must arrive. |

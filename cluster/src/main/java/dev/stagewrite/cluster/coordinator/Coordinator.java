@@ -122,8 +122,7 @@ public final class Coordinator
     this.environment = environment;
     this.statusRefresher = new StatusRefresher(environment);
     this.name = settings.name();
-    this.lease =
-        new LeaderLease(settings, environment.generateUuid(), tasks::getNanos, new TermListener());
+    this.lease = new LeaderLease(settings, environment.generateUuid(), tasks, new TermListener());
   }
 
   /** Starts competing for the lease. */
@@ -184,6 +183,12 @@ public final class Coordinator
     connections.add(connection);
     connection.attachTerm(manager);
     return connection;
+  }
+
+  /** Returns the slots that the running jobs could use; 0 on a standby. */
+  public long countDesiredSlots() {
+    JobManager current = manager;
+    return current == null ? 0 : current.getScheduler().countDesiredSlots();
   }
 
   public EventCounters getCounters() {

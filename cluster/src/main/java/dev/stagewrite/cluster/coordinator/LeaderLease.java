@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -12,16 +13,16 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Elects the active coordinator through conditional writes of one object. A standby takes over
- * after enough consecutive reads have shown no renewal, so neither clocks nor a store outage can
- * expire the lease. It also takes over from a holder that is cut off from the workers. The lease
- * decides only who does the work: two holders are harmless. Thread-safe.
+ * after enough consecutive reads have shown no renewal while the store also answered writes, so
+ * neither clocks nor a slow store can expire the lease. It also takes over from a holder that is
+ * cut off from the workers. The lease decides only who does the work: two holders are harmless.
+ * Thread-safe.
  */
 final class LeaderLease {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -33,6 +34,18 @@ final class LeaderLease {
 
   private static final long MAXIMUM_TIMEOUT_MILLIS = 30_000;
   private static final int POLLS_PER_RENEWAL = 2;
+
+  /** Three more copies of a renewal start within the shortest timeout. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
+
+  static final int RENEWAL_REQUEST_LIMIT = 4;
+
+  /** The unchanged reads after which a renewal is overdue by a whole interval. */
+  private static final int OVERDUE_READ_COUNT = 2 * POLLS_PER_RENEWAL;
+
+  /** No store gives an object this ETag. */
+  private static final WriteCondition FAILING_CONDITION = WriteCondition.ifUnchanged("\"0\"");
+
   private static final int LATENCY_SAMPLE_COUNT = 5;
   private static final int TIMEOUT_LATENCY_FACTOR = 6;
 
@@ -40,7 +53,7 @@ final class LeaderLease {
   private static final Duration REQUESTED_TAKEOVER_INTERVAL = Duration.ofMinutes(1);
 
   private final ObjectStore store;
-  private final LongSupplier nanoClock;
+  private final TaskRunner tasks;
   private final Location location;
   private final String name;
   private final String id;
@@ -81,9 +94,9 @@ final class LeaderLease {
     void observeJobs(List<JobEntry> jobs);
   }
 
-  LeaderLease(CoordinatorSettings settings, String id, LongSupplier nanoClock, Listener listener) {
-    this.nanoClock = nanoClock;
-    this.requestedTakeoverNanos = nanoClock.getAsLong() - REQUESTED_TAKEOVER_INTERVAL.toNanos();
+  LeaderLease(CoordinatorSettings settings, String id, TaskRunner tasks, Listener listener) {
+    this.tasks = tasks;
+    this.requestedTakeoverNanos = tasks.getNanos() - REQUESTED_TAKEOVER_INTERVAL.toNanos();
     this.store = settings.stateStore();
     this.location = settings.statePrefix().resolve("lease");
     this.name = settings.name();
@@ -110,7 +123,7 @@ final class LeaderLease {
   boolean isStoreReachable() {
     ClusterRecord record = lastRecord;
     return record != null
-        && (nanoClock.getAsLong() - lastResponseNanos) / 1_000_000
+        && (tasks.getNanos() - lastResponseNanos) / 1_000_000
             < record.timeoutMillis() + POLLS_PER_RENEWAL * POLL_INTERVAL.toMillis();
   }
 
@@ -122,9 +135,8 @@ final class LeaderLease {
     ClusterRecord record = lastRecord;
     if (record != null
         && listener.countWorkers() >= Objects.requireNonNullElse(record.workerCount(), 0)
-        && nanoClock.getAsLong() - requestedTakeoverNanos
-            >= REQUESTED_TAKEOVER_INTERVAL.toNanos()) {
-      requestedTakeoverNanos = nanoClock.getAsLong();
+        && tasks.getNanos() - requestedTakeoverNanos >= REQUESTED_TAKEOVER_INTERVAL.toNanos()) {
+      requestedTakeoverNanos = tasks.getNanos();
       requestedTakeoverEpoch = record.epoch();
     }
   }
@@ -155,6 +167,10 @@ final class LeaderLease {
           record == null ? JobRegistry.EMPTY : record.registry());
     } else if (!isHeld() && record != null) {
       listener.observeJobs(record.registry().jobs());
+      if (unchangedCount >= OVERDUE_READ_COUNT) {
+        // A store that delays the holder's writes delays this one too, and so the next read.
+        store.putObject(location, encodeRecord(record), FAILING_CONDITION);
+      }
     }
   }
 
@@ -215,13 +231,17 @@ final class LeaderLease {
             computeTimeoutMillis(),
             listener.countWorkers(),
             registry);
-    long startNanos = nanoClock.getAsLong();
+    long startNanos = tasks.getNanos();
+    Payload payload = encodeRecord(record);
+    WriteCondition condition = WriteCondition.ifUnchanged(lastEtag);
+    // At most one copy can meet the condition, because no ETag repeats. A takeover is not hedged,
+    // so that the holder is likely to win a race on a slow store.
     Optional<String> etag =
-        store.putObject(
-            location,
-            Payload.of(ClusterRecord.FORMAT.encodeRecord(record)).withReserveAccess(),
-            WriteCondition.ifUnchanged(lastEtag));
-    writeLatenciesMillis.add((nanoClock.getAsLong() - startNanos) / 1_000_000);
+        tasks.callHedged(
+            () -> store.putObject(location, payload, condition),
+            HEDGE_DELAY,
+            isHeld() ? RENEWAL_REQUEST_LIMIT : 1);
+    writeLatenciesMillis.add((tasks.getNanos() - startNanos) / 1_000_000);
     if (writeLatenciesMillis.size() > LATENCY_SAMPLE_COUNT) {
       writeLatenciesMillis.remove();
     }
@@ -248,10 +268,14 @@ final class LeaderLease {
         MAXIMUM_TIMEOUT_MILLIS, MINIMUM_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * medianMillis);
   }
 
+  private static Payload encodeRecord(ClusterRecord record) {
+    return Payload.of(ClusterRecord.FORMAT.encodeRecord(record)).withReserveAccess();
+  }
+
   private void observeRecord(@Nullable ClusterRecord record, @Nullable String etag) {
     unchangedCount = Objects.equals(etag, lastEtag) ? unchangedCount + 1 : 0;
     lastEtag = etag;
-    lastResponseNanos = nanoClock.getAsLong();
+    lastResponseNanos = tasks.getNanos();
     lastRecord = record;
     boolean isOwn = record != null && id.equals(record.holderId());
     if (isHeld() && !isOwn) {

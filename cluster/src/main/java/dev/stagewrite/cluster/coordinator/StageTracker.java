@@ -319,9 +319,7 @@ final class StageTracker implements JobListener {
             context.scheduler().getReplayCounts(schedule))
         .withWarnings(
             phase == JobProgress.Phase.RUNNING
-                    && context.scheduler().lacksCompatibleWorker(schedule)
-                ? List.of(
-                    "No registered worker supports this job's record formats and engine version. It waits for a worker of the release that planned it")
+                ? context.scheduler().explainWait(schedule).stream().toList()
                 : List.of());
   }
 

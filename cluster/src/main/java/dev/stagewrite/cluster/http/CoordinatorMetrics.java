@@ -81,6 +81,10 @@ record CoordinatorMetrics(Coordinator coordinator, NodeServer server) {
         "Slots of the registered workers",
         () -> coordinator.getStatus().workers().stream().mapToInt(WorkerStatus::slotCount).sum());
     server.addGauge(
+        "coordinator.desired_slots",
+        "Slots that the running jobs could use",
+        coordinator::countDesiredSlots);
+    server.addGauge(
         "coordinator.running_jobs", "Jobs that have not ended", () -> listRunningJobs().size());
     server.addGauge(
         "coordinator.missing_batches",

@@ -36,6 +36,9 @@ public final class JobSchedule {
   private static final int MINIMUM_WINDOW_SIZE = 2 * COLLECTION_LIMIT;
   private static final int WINDOW_GROWTH_PER_TICK = 32;
 
+  /** A new machine takes about this long to join, so it cannot help with a shorter backlog. */
+  private static final double BACKLOG_TARGET_NANOS = 60e9;
+
   final PlanKey plan;
   final int priority;
   final JobListener listener;
@@ -289,6 +292,17 @@ public final class JobSchedule {
         isCommitterBehind()
             ? Math.max(MINIMUM_WINDOW_SIZE, attemptsByIndex.size())
             : windowSize + WINDOW_GROWTH_PER_TICK;
+  }
+
+  /**
+   * Returns the slots that the job computes in, or more if it takes more to finish its runnable
+   * batches in {@link #BACKLOG_TARGET_NANOS}.
+   */
+  int countDesiredSlots() {
+    double batchFraction = Math.min(1, share.timings.getComputeNanos() / BACKLOG_TARGET_NANOS);
+    return Math.max(
+        share.computingCount,
+        (int) Math.ceil((share.pendingCount + countAssignable()) * batchFraction));
   }
 
   boolean isCommitterBehind() {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,6 +42,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   /** A pause of the coordinator counts as at most this much silence of its workers. */
   private static final long MAXIMUM_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** Longer than workers take to register after a failover. */
+  private static final long WORKERLESS_WARNING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final long epoch;
   private final LongSupplier nanoClock;
   private final EventCounters counters;
@@ -53,6 +57,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   private final Map<WorkerVersions, WorkerVersions> internedVersions = new HashMap<>();
   private long lastTickNanos;
   private boolean isStopped;
+
+  /** How long jobs have been waiting without an available worker. */
+  private long workerlessNanos;
 
   /**
    * Creates a scheduler that passes to {@code zombieListener} the job of each injected zombie that
@@ -207,6 +214,11 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         worker.isUnresponsive = true;
       }
     }
+    workerlessNanos =
+        dispatcher.jobs.isEmpty()
+                || dispatcher.workers.stream().anyMatch(WorkerSession::isAvailable)
+            ? 0
+            : workerlessNanos + elapsedNanos;
     lossMonitor.runTick(nowNanos, elapsedNanos);
     if (!dispatcher.jobs.isEmpty()) {
       dispatcher.jobs.forEach(JobSchedule::adjustWindow);
@@ -253,10 +265,24 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         Speculator.describeStragglers(job, nanoClock.getAsLong()));
   }
 
-  /** Returns whether workers are registered, and none of them can run a job. */
-  public synchronized boolean lacksCompatibleWorker(JobSchedule job) {
-    return !dispatcher.workers.isEmpty()
-        && dispatcher.workers.stream().noneMatch(job::isCompatible);
+  /** Returns why no worker can run a job, if that is so. */
+  public synchronized Optional<String> explainWait(JobSchedule job) {
+    if (!dispatcher.workers.isEmpty() && dispatcher.workers.stream().noneMatch(job::isCompatible)) {
+      return Optional.of(
+          "No registered worker supports this job's record formats and engine version. It waits for a worker of the release that planned it");
+    }
+    if (workerlessNanos < WORKERLESS_WARNING_NANOS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        dispatcher.workers.isEmpty()
+            ? "No worker is registered, so this job waits. Start one with 'stagewrite worker' and this cluster's STAGEWRITE_COORDINATORS"
+            : "Every registered worker is draining or unresponsive, so this job waits for another");
+  }
+
+  /** Returns the slots that the jobs could use, whatever the registered workers have. */
+  public synchronized long countDesiredSlots() {
+    return dispatcher.jobs.stream().mapToLong(JobSchedule::countDesiredSlots).sum();
   }
 
   /** Returns the registered workers. */

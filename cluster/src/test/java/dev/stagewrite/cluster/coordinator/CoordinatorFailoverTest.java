@@ -153,6 +153,72 @@ class CoordinatorFailoverTest {
   }
 
   @Test
+  void oneDelayedRenewalDoesNotMoveTheLease() {
+    AtomicBoolean shouldDelay = new AtomicBoolean();
+    CompletableFuture<Void> delayEnd = new CompletableFuture<>();
+    AtomicInteger standbyReadCount = new AtomicInteger();
+    Coordinator first =
+        cluster.startCoordinator(
+            "_cluster",
+            (operation, location) -> {
+              if (operation == Operation.PUT && shouldDelay.getAndSet(false)) {
+                delayEnd.join();
+              }
+            });
+    Coordinator second =
+        cluster.startCoordinator(
+            "_cluster",
+            (operation, location) ->
+                standbyReadCount.addAndGet(operation == Operation.GET ? 1 : 0));
+
+    standbyReadCount.set(0);
+    shouldDelay.set(true);
+    waitUntil(() -> standbyReadCount.get() > 16 || second.isActive());
+    delayEnd.complete(null);
+
+    assertThat(second.isActive()).isFalse();
+    assertThat(first.getStatus().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void storeThatDelaysAllWritesDoesNotMoveTheLease() {
+    AtomicBoolean isOverloaded = new AtomicBoolean();
+    CompletableFuture<Void> standbyDelayEnd = new CompletableFuture<>();
+    CompletableFuture<Void> holderDelayEnd = new CompletableFuture<>();
+    AtomicInteger delayedCount = new AtomicInteger();
+    AtomicInteger laterReadCount = new AtomicInteger();
+    cluster.startCoordinator(
+        "_cluster",
+        (operation, location) -> {
+          if (operation == Operation.PUT && isOverloaded.get()) {
+            holderDelayEnd.join();
+          }
+        });
+    Coordinator second =
+        cluster.startCoordinator(
+            "_cluster",
+            (operation, location) -> {
+              if (operation == Operation.PUT && isOverloaded.get()) {
+                delayedCount.incrementAndGet();
+                standbyDelayEnd.join();
+              } else if (standbyDelayEnd.isDone()) {
+                // The holder loses the race of the delayed writes.
+                holderDelayEnd.complete(null);
+                laterReadCount.incrementAndGet();
+              }
+            });
+
+    isOverloaded.set(true);
+    waitUntil(() -> delayedCount.get() > 0);
+    isOverloaded.set(false);
+    standbyDelayEnd.complete(null);
+    waitUntil(() -> laterReadCount.get() > 4 || second.isActive());
+    holderDelayEnd.complete(null);
+
+    assertThat(second.getStatus().epoch()).isZero();
+  }
+
+  @Test
   void storeOutageDoesNotMoveTheLease() {
     AtomicInteger remainingFailureCount = new AtomicInteger();
     ClusterFixture.RequestHook outage =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
+import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
@@ -43,7 +44,7 @@ class LeaderLeaseTest {
               new CoordinatorSettings(
                   new LocalObjectStore(), Location.of(directory), name, JobLimits.NONE),
               name,
-              System::nanoTime,
+              SystemTaskRunner.INSTANCE,
               this);
     }
 

@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** One thread of events in simulated time, and the store that all simulated processes share. */
 final class SimulatedNetwork {
@@ -188,5 +189,11 @@ final class SimulatedNetwork {
 
     @Override
     public void awaitLatch(CountDownLatch latch, Duration timeout) {}
+
+    /** A request takes no simulated time, so it is never hedged. */
+    @Override
+    public <T> T callHedged(Supplier<T> request, Duration delay, int limit) {
+      return request.get();
+    }
   }
 }

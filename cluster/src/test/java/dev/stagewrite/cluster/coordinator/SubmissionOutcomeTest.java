@@ -191,7 +191,13 @@ class SubmissionOutcomeTest {
     waitUntilRunning(first, submission);
     addInputFile("second");
     new RequestGate(Operation.PUT, "/plans/");
-    new RequestGate(Operation.PUT, "/lease").reached.join();
+    // One gate for each hedged copy of a renewal.
+    IntStream.range(0, LeaderLease.RENEWAL_REQUEST_LIMIT)
+        .mapToObj(index -> new RequestGate(Operation.PUT, "/lease"))
+        .toList()
+        .get(0)
+        .reached
+        .join();
     CompletableFuture<JobProgress> client = startClient(submission.withRestart(true));
     String oldPlanId = readPlanId();
 

@@ -81,7 +81,7 @@ class SchedulerTest extends SchedulerFixture {
   void assignsNothingToWorkerWithOtherVersions() {
     FakeWorker outdated = new FakeWorker(4, new WorkerVersions(Map.of(), Set.of()));
     JobSchedule job = addJob(2);
-    assertThat(scheduler.lacksCompatibleWorker(job)).isTrue();
+    assertThat(scheduler.explainWait(job).orElseThrow()).contains("engine version");
 
     FakeWorker current = new FakeWorker(1);
     advanceClock(100_000);
