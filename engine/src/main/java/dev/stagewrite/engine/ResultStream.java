@@ -15,7 +15,7 @@ import org.duckdb.DuckDBPreparedStatement;
  * A prepared query whose result is read as DuckDB's native chunks, without materializing it. It can
  * run again until it fails.
  */
-public final class ResultStream implements AutoCloseable {
+public final class ResultStream implements ChunkSource, AutoCloseable {
   private final DuckDBPreparedStatement statement;
 
   /** Receives the chunks of a result. */
@@ -34,6 +34,7 @@ public final class ResultStream implements AutoCloseable {
     }
   }
 
+  @Override
   public List<SqlType.Field> getColumns() {
     try {
       ResultSetMetaData metadata = statement.getMetaData();
@@ -52,7 +53,7 @@ public final class ResultStream implements AutoCloseable {
     }
   }
 
-  /** Runs the query. It throws if the query fails or is cancelled, also after some chunks. */
+  @Override
   public void readChunks(ChunkConsumer consumer) {
     try (org.duckdb.DuckDBChunkedResult result = statement.query()) {
       ByteBuffer pointer = NativeFunction.getResultPointer(result);

@@ -5,6 +5,7 @@ import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.MemoryPool;
 import dev.stagewrite.engine.RowOrdinals;
 import dev.stagewrite.exchange.block.KeyFilter;
+import dev.stagewrite.parquet.scan.OversizedValuesException;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.StagePlan;
@@ -108,7 +109,9 @@ final class BatchComputation implements AutoCloseable {
             minimumPassCount * strategy.passFactor());
         return;
       } catch (StagewriteException | UncheckedIOException e) {
-        if (!hasReservedDisk && diskReservation.reserveDiskAfter(e)) {
+        if (e.getCause() instanceof OversizedValuesException) {
+          selectSources(sources, SplitScan.class).forEach(SplitScan::requireDuckDbReader);
+        } else if (!hasReservedDisk && diskReservation.reserveDiskAfter(e)) {
           LOGGER.info("Batch {} ran out of disk space; running it again", task.batchIndex());
           hasReservedDisk = true;
         } else if (strategies.hasNext() && isOutOfMemory(e)) {
@@ -162,8 +165,10 @@ final class BatchComputation implements AutoCloseable {
     sink.prepareSources(sources);
     List<BatchSource> orderedSources = new ArrayList<>(sources);
     // A stage of one batch does not recover the time that compiling the scan function takes.
+    DirectRows directRows = passCount == 1 ? findDirectRows(sources) : null;
+    scanReader = directRows == null ? ScanReader.DUCKDB : ScanReader.DIRECT;
     selectSources(sources, SplitScan.class)
-        .filter(scan -> !task.isOnlyBatch())
+        .filter(scan -> !task.isOnlyBatch() && directRows == null)
         .max(Comparator.comparingLong(SplitScan::getSizeBytes))
         .ifPresent(
             scan -> {
@@ -183,6 +188,7 @@ final class BatchComputation implements AutoCloseable {
         .forEach(scan -> Pass.checkTiling(scan.range(), passCount));
     for (int pass = 0; pass < passCount; pass++) {
       BatchQuery query = new BatchQuery(engine, pass, passCount);
+      query.setDirectRows(directRows);
       if (!stage.kind().mayNameUnreadColumns()) {
         query.omitUnreadColumns();
       }
@@ -199,6 +205,14 @@ final class BatchComputation implements AutoCloseable {
             .filter(index -> stage.sources().get(index).mode() != ReadMode.WHOLE)
             .mapToLong(index -> sources.get(index).countRows())
             .sum());
+  }
+
+  private @Nullable DirectRows findDirectRows(List<BatchSource> sources) {
+    List<SplitScan> scans =
+        selectSources(sources, SplitScan.class).filter(SplitScan::hasFiles).toList();
+    return scans.size() == 1 && !task.isOnlyBatch()
+        ? scans.get(0).findDirectRows(task.getStage().sql()).orElse(null)
+        : null;
   }
 
   private static Set<String> listLabels(List<BatchSource> sources, Engine engine) {

@@ -19,6 +19,7 @@ final class BatchQuery {
   private final List<Object> signatures = new ArrayList<>();
   private @Nullable String enumType;
   private @Nullable DirectView directView;
+  private @Nullable DirectRows directRows;
   private int exchangeCount;
   private boolean hasUnreadColumns = true;
 
@@ -74,6 +75,15 @@ final class BatchQuery {
 
   @Nullable DirectView getDirectView() {
     return directView;
+  }
+
+  /** Offers the rows of the stage's SQL to a sink that need not run it. */
+  void setDirectRows(@Nullable DirectRows rows) {
+    directRows = rows;
+  }
+
+  @Nullable DirectRows getDirectRows() {
+    return directRows;
   }
 
   /** Records the columns of a table function, without which a prepared query cannot be reused. */

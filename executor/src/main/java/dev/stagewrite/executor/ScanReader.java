@@ -7,5 +7,8 @@ public enum ScanReader {
   /** The scan function. */
   FUNCTION,
   /** The scan function, which returns some text columns as an ENUM. */
-  FUNCTION_WITH_ENUMS
+  FUNCTION_WITH_ENUMS,
+
+  /** The scan function's decoder, which passes its vectors to the sink without a query. */
+  DIRECT
 }

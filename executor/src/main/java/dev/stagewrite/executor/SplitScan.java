@@ -13,6 +13,7 @@ import dev.stagewrite.parquet.scan.EnumColumns;
 import dev.stagewrite.parquet.scan.ReaderSelector;
 import dev.stagewrite.parquet.scan.ScanRequest;
 import dev.stagewrite.plan.BatchInput;
+import dev.stagewrite.plan.DirectScan;
 import dev.stagewrite.plan.KeyRange;
 import dev.stagewrite.plan.ScanSource;
 import java.util.List;
@@ -32,6 +33,7 @@ final class SplitScan implements BatchSource {
   private final BatchInput split;
   private final FetchedInput files;
   private @Nullable ScanRequest scanRequest;
+  private boolean requiresDuckDbReader;
   private Set<String> skippedColumns = Set.of();
 
   SplitScan(InputFetcher fetcher, PinnedInput input, ScanSource source, BatchInput split) {
@@ -76,8 +78,9 @@ final class SplitScan implements BatchSource {
    * @param otherLabels returns the values of the ENUM candidates of the stage's WHOLE scans
    */
   ScanReader chooseReader(Supplier<Set<String>> otherLabels) {
-    ScanRequest scan = ScanRequest.findScan(files, listKeyFilters()).orElse(null);
-    if (scan == null || files.defersTextValidation()) {
+    ScanRequest scan =
+        requiresDuckDbReader ? null : ScanRequest.findScan(files, listKeyFilters()).orElse(null);
+    if (scan == null) {
       return ScanReader.DUCKDB;
     }
     scan.file().skipColumns(skippedColumns);
@@ -91,6 +94,36 @@ final class SplitScan implements BatchSource {
     return scan.file().getEnumColumns().labels().isEmpty()
         ? ScanReader.FUNCTION
         : ScanReader.FUNCTION_WITH_ENUMS;
+  }
+
+  /**
+   * Returns the rows of {@code sql} without running it, if the plan and the files allow that. It
+   * requires that no other SPLIT scan of the batch has a file.
+   */
+  Optional<DirectRows> findDirectRows(String sql) {
+    DirectScan plan = source.directScan();
+    if (plan == null
+        || !plan.describesQuery(sql)
+        || requiresDuckDbReader
+        || !skippedColumns.isEmpty()) {
+      return Optional.empty();
+    }
+    KeyRange keyRange = split.keyRange();
+    String viewNumbersSql =
+        keyRange == null
+            ? null
+            : "SELECT #1 FROM (SELECT row_number() OVER (), %s FROM (%s)) WHERE %s"
+                .formatted(
+                    Sql.quoteIdentifier(keyRange.column()),
+                    files.getSelectSql(),
+                    keyRange.formatCondition());
+    return ScanRequest.findScan(files, List.of())
+        .filter(ScanRequest::hasOnlyUnconvertedColumns)
+        .flatMap(scan -> DirectRows.findRows(plan, scan, viewNumbersSql));
+  }
+
+  boolean hasFiles() {
+    return !split.files().isEmpty();
   }
 
   @Override
@@ -160,6 +193,12 @@ final class SplitScan implements BatchSource {
   @Override
   public void deferTextValidation() {
     files.deferTextValidation();
+    requireDuckDbReader();
+  }
+
+  /** Makes DuckDB's reader scan the files in every later execution of the batch. */
+  void requireDuckDbReader() {
+    requiresDuckDbReader = true;
     scanRequest = null;
   }
 

@@ -7,7 +7,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.TableProperties;
-import dev.stagewrite.engine.ResultStream;
+import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.parquet.encoder.EncodedFile;
 import dev.stagewrite.parquet.encoder.FileOptions;
@@ -76,7 +76,9 @@ final class TableOutput implements BatchSink {
     if (!waitingFiles.isEmpty()) {
       startUpload();
     }
-    ResultStream rows = query.prepareQuery(stage.sql());
+    DirectRows directRows = query.getDirectRows();
+    ChunkSource rows =
+        directRows == null ? query.prepareQuery(stage.sql()) : directRows.openReader(query);
     if (writer == null) {
       writer =
           new ResultWriter(
@@ -106,7 +108,7 @@ final class TableOutput implements BatchSink {
   }
 
   /** Only the rows that a correction or a compaction copies have a lineage. */
-  private boolean hasRowLineage(ResultStream rows) {
+  private boolean hasRowLineage(ChunkSource rows) {
     JobPlan plan = job.getPlan();
     return plan.mode().isRewrite()
         && FileOptions.hasRowLineage(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of an input. Its view has {@code columns}. If {@link StageKind#mayNameUnreadColumns}, it
@@ -19,6 +20,7 @@ import java.util.Set;
  * @param enumCandidates the text columns that a batch may read as one ENUM type, which the
  *     candidates of all scans of the stage share
  * @param keyColumns for each key of the stage's sink that copies a column of this scan, that column
+ * @param directScan if not null, how a batch of this scan may bypass the stage's SQL
  */
 public record ScanSource(
     String viewName,
@@ -29,7 +31,8 @@ public record ScanSource(
     List<InputFile> files,
     Set<String> enumCandidates,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<JoinFilter> joinFilters,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> keyColumns)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> keyColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DirectScan directScan)
     implements StageSource {
 
   /** Refuses a mode that only an exchange has. */
@@ -51,7 +54,17 @@ public record ScanSource(
       List<InputFilter> filters,
       List<InputFile> files,
       Set<String> enumCandidates) {
-    this(viewName, inputName, mode, columns, filters, files, enumCandidates, List.of(), Map.of());
+    this(
+        viewName,
+        inputName,
+        mode,
+        columns,
+        filters,
+        files,
+        enumCandidates,
+        List.of(),
+        Map.of(),
+        null);
   }
 
   /** Returns the same scan with other {@code joinFilters} and {@code keyColumns}. */
@@ -65,7 +78,8 @@ public record ScanSource(
         files,
         enumCandidates,
         otherFilters,
-        otherKeys);
+        otherKeys,
+        directScan);
   }
 
   /** Returns the same scan with other {@code filters}. */
@@ -79,6 +93,22 @@ public record ScanSource(
         files,
         enumCandidates,
         joinFilters,
-        keyColumns);
+        keyColumns,
+        directScan);
+  }
+
+  /** Returns the same scan with another {@code directScan}. */
+  public ScanSource withDirectScan(DirectScan otherScan) {
+    return new ScanSource(
+        viewName,
+        inputName,
+        mode,
+        columns,
+        filters,
+        files,
+        enumCandidates,
+        joinFilters,
+        keyColumns,
+        otherScan);
   }
 }

@@ -55,7 +55,7 @@ final class DeduplicationPlanner {
   private static final Expression ROW_NUMBER = Expression.of("row_number() OVER ()");
   private static final Expression SPLIT_ID =
       Expression.of("CAST(getvariable('" + BatchInput.SPLIT_ID_VARIABLE + "') AS INTEGER)");
-  private static final Expression FIRST_RANK = Expression.of("CAST(1 AS BIGINT)");
+  static final Expression FIRST_RANK = Expression.of("CAST(1 AS BIGINT)");
 
   private final PlanningContext context;
   private final ExpressionFactory factory;

@@ -93,7 +93,14 @@ final class StageGraphBuilder {
           "a plan with the columns " + columns + " in place of " + expectedColumns);
     }
     addStage(subplan, sql, new TableSink(), /* isOrderNeeded= */ false, null);
+    if (result.order().isEmpty()) {
+      addDirectScans(new DirectScanPlanner(context.engine(), subplan, result.columns(), columns));
+    }
     return new PlannedGraph(stages, batches);
+  }
+
+  private void addDirectScans(DirectScanPlanner planner) {
+    stages.add(planner.annotateStage(stages.remove(stages.size() - 1)));
   }
 
   /** A join's build side precedes its probe side, whose stage record depends on it. */

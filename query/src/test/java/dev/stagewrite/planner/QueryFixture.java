@@ -100,8 +100,13 @@ final class QueryFixture implements AutoCloseable {
    * rows.
    */
   void addFile(String inputName, String fileName, String sql) {
+    addFile(inputName, fileName, sql, "ROW_GROUP_SIZE 2048");
+  }
+
+  /** Stores such a file with the {@code options} of DuckDB's Parquet writer. */
+  void addFile(String inputName, String fileName, String sql, String options) {
     Path path = directory.resolve(nextId.incrementAndGet() + ".parquet");
-    executeSql("COPY (" + sql + ") TO " + Sql.quoteLiteral(path) + " (ROW_GROUP_SIZE 2048)");
+    executeSql("COPY (" + sql + ") TO " + Sql.quoteLiteral(path) + " (" + options + ")");
     Location prefix = BUCKET.resolve("inputs/" + inputName);
     store.putObject(prefix.resolve(fileName), Payload.ofFile(path), WriteCondition.NONE);
     inputs.put(inputName, List.of(prefix));

@@ -30,6 +30,16 @@ class ScanReaderTest {
         "e",
         "SELECT range AS id, (hash(range) >> 1)::BIGINT AS v, 'type' || range % 3 AS s, range % 10 AS digit FROM range(400000)",
         2);
+    fixture.executeSql("CREATE VIEW zstd AS FROM e");
+    for (String name : List.of("0.parquet", "1.parquet")) {
+      fixture.addFile("zstd", name, "FROM e", "COMPRESSION zstd");
+      // Each page of codes has 16 MB.
+      fixture.addFile(
+          "large_pages",
+          name,
+          "SELECT s, repeat('x', 30) || id AS code FROM e",
+          "COMPRESSION zstd, ROW_GROUP_SIZE 400000, PARQUET_VERSION v1");
+    }
     fixture.addInput("small", "FROM range(100)", 2);
   }
 
@@ -58,7 +68,7 @@ class ScanReaderTest {
         Batch batch = runner.createBatch(0)) {
       batch.fetchInput();
       batch.computeResult();
-      assertThat(batch.getScanReader()).isEqualTo(ScanReader.FUNCTION);
+      assertThat(batch.getScanReader()).isEqualTo(ScanReader.DIRECT);
     }
     fixture.runJob(job, 1);
     fixture.assertSameRows(job.getTable(), "FROM many");
@@ -73,11 +83,15 @@ class ScanReaderTest {
       quoteCharacter = '"',
       textBlock =
           """
-          DUCKDB              | SELECT v FROM e
+          DUCKDB              | SELECT -v AS v FROM e
+          FUNCTION            | SELECT -id AS v FROM zstd
+          DUCKDB              | SELECT upper(s) AS s FROM zstd
+          FUNCTION_WITH_ENUMS | SELECT s, lower(code) AS code FROM large_pages
+          DIRECT              | SELECT s, id AS renamed FROM e
           DUCKDB              | SELECT v FROM e WHERE digit <> 3
           FUNCTION            | SELECT v FROM e WHERE digit IN (2, 7)
-          FUNCTION            | FROM small
-          FUNCTION_WITH_ENUMS | SELECT s, id FROM e
+          FUNCTION            | FROM small WHERE range <> 5
+          FUNCTION_WITH_ENUMS | SELECT s, -id AS id FROM e
           FUNCTION_WITH_ENUMS | SELECT s, sum(id) AS total FROM e GROUP BY s
           """)
   void readerFollowsFromThePlan(ScanReader expectedReader, String sql) {

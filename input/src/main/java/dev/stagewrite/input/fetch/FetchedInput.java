@@ -189,10 +189,6 @@ public final class FetchedInput implements ScanInput, AutoCloseable {
     }
   }
 
-  public boolean defersTextValidation() {
-    return unvalidatedCopy != null;
-  }
-
   /** Returns whether a query failed because it read a column that was not fetched. */
   public static boolean isUnfetchedColumnFailure(StagewriteException failure) {
     return String.valueOf(failure.getMessage())

@@ -2,6 +2,7 @@ package dev.stagewrite.parquet.encoder;
 
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.MemoryBudget;
 import dev.stagewrite.engine.ResultStream;
@@ -29,12 +30,12 @@ public final class ResultWriter implements AutoCloseable {
   private final List<String> columnNames;
 
   /** Creates a writer for results with the columns of {@code result}. */
-  public ResultWriter(ResultStream result, FileOptions options, Consumer<EncodedFile> sink) {
+  public ResultWriter(ChunkSource result, FileOptions options, Consumer<EncodedFile> sink) {
     this(result, options, MEMORY_LIMIT_BYTES, sink);
   }
 
   private ResultWriter(
-      ResultStream result, FileOptions options, long memoryLimitBytes, Consumer<EncodedFile> sink) {
+      ChunkSource result, FileOptions options, long memoryLimitBytes, Consumer<EncodedFile> sink) {
     List<SqlType.Field> columns = result.getColumns();
     columnNames = columns.stream().map(SqlType.Field::name).toList();
     encoder = new ChunkEncoder(options, columns, () -> memoryLimitBytes / WRITER_COUNT.get(), sink);
@@ -80,7 +81,7 @@ public final class ResultWriter implements AutoCloseable {
   }
 
   /** Runs a prepared query, and adds its rows to the open files. */
-  public void writeRows(ResultStream result) {
+  public void writeRows(ChunkSource result) {
     result.readChunks(encoder::writeChunk);
   }
 

@@ -64,7 +64,10 @@ final class PageInput implements AutoCloseable {
     limit = length;
   }
 
-  private void reserveCapacity(int sizeBytes) {
+  private void reserveCapacity(int sizeBytes) throws OversizedValuesException {
+    if (sizeBytes > ScanFile.MAXIMUM_BLOCK_BYTES) {
+      throw new OversizedValuesException(sizeBytes, ScanFile.MAXIMUM_BLOCK_BYTES);
+    }
     if (sizeBytes + PADDING_BYTES > bytes.length) {
       bytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 4 + PADDING_BYTES);
     }

@@ -12,8 +12,9 @@ import org.apache.parquet.format.CompressionCodec;
 
 /**
  * Predicts which reader is faster on a large file (journal/reader-choice.md). Both spend most of
- * their time decompressing. The scan function gains on the rows that it drops, on ENUM columns and
- * on small zstd pages; DuckDB's reader is faster on all others, and has the faster Snappy library.
+ * their time decompressing. The scan function has the faster zstd library, shares a prepared query
+ * among batches, and gains on the rows that it drops and on ENUM columns. DuckDB's reader has the
+ * faster Snappy library, and evaluates an expression once for each value of a dictionary.
  */
 public final class ReaderSelector {
   private static final double MAXIMUM_PASSING_FRACTION = 0.6;
@@ -40,8 +41,21 @@ public final class ReaderSelector {
         .anyMatch(index -> file.getPages(index).get(0).codec() == CompressionCodec.SNAPPY)) {
       // Only a filter that DuckDB's reader cannot apply itself makes up for the slower library.
       filters.values().removeIf(values -> values.intervals().size() < 2);
+    } else if (!hasStringDictionary(file)) {
+      return true;
     }
     return estimatePassingFraction(file, filters) <= MAXIMUM_PASSING_FRACTION;
+  }
+
+  private static boolean hasStringDictionary(ScanFile file) {
+    return IntStream.range(0, file.getColumns().size())
+        .anyMatch(
+            index ->
+                file.getColumns().get(index).isString()
+                    && !file.getEnumColumns()
+                        .names()
+                        .contains(file.getColumns().get(index).getName())
+                    && file.getPages(index).get(0).isDictionaryEncoded());
   }
 
   private static boolean hasSmallZstdPages(ScanFile file) {

@@ -1,5 +1,7 @@
 package dev.stagewrite.parquet.scan;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.NativeFunction;
 import dev.stagewrite.parquet.predicate.ValueSet;
 import java.io.IOException;
@@ -8,10 +10,12 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a file. In each block of rows it decodes the filtered columns first, and copies
@@ -36,6 +40,7 @@ final class ScanCursor implements AutoCloseable {
   private final long[] selection = new long[BLOCK_ROW_COUNT / Long.SIZE];
   private final int[] filteredRows;
   private int[] selectedRows = ALL_ROWS;
+  private @Nullable BitSet keptRows;
   private int selectedCount;
   private int copiedCount;
   private long nextRow;
@@ -58,21 +63,33 @@ final class ScanCursor implements AutoCloseable {
     activeReader = readers.get(0);
   }
 
-  /** Fills the vector of each column index, and returns the row count, which is 0 at the end. */
-  int readChunk(IntFunction<ByteBuffer> vectors) throws IOException {
+  /** Restricts the scan to the rows whose index is in {@code rows}. */
+  void setKeptRows(BitSet rows) {
+    keptRows = rows;
+  }
+
+  /**
+   * Fills the vector of each column index, and returns the row count, which is 0 at the end.
+   *
+   * @param areReused whether the vectors are those of the previous call, and not empty ones
+   */
+  int readChunk(IntFunction<ByteBuffer> vectors, boolean areReused) throws IOException {
     int count;
     try {
       count = collectRows();
     } catch (ClosedChannelException e) {
       // An interrupt closes the channel, which says nothing about the content.
       throw e;
+    } catch (OversizedValuesException e) {
+      throw new StagewriteException(
+          ErrorCode.FAILURE, "Cannot scan the input: " + e.getMessage(), e);
     } catch (IOException e) {
       throw activeReader.createCorruptException(e);
     } catch (ArithmeticException e) {
       throw activeReader.createCorruptException(new IOException("a timestamp is out of range", e));
     }
     for (int index = 0; count > 0 && index < writers.size(); index++) {
-      writers.get(index).flushRows(vectors.apply(index));
+      writers.get(index).flushRows(vectors.apply(index), areReused);
     }
     return count;
   }
@@ -117,8 +134,17 @@ final class ScanCursor implements AutoCloseable {
     selectedCount = 0;
     copiedCount = 0;
     int wordCount = (blockRowCount + 63) / 64;
-    Arrays.fill(selection, -1L);
-    selection[wordCount - 1] >>>= -blockRowCount & 63;
+    if (keptRows == null) {
+      Arrays.fill(selection, -1L);
+      selection[wordCount - 1] >>>= -blockRowCount & 63;
+    } else {
+      long[] keptWords = keptRows.get((int) firstRow, (int) endRow).toLongArray();
+      if (keptWords.length == 0) {
+        return;
+      }
+      Arrays.fill(selection, 0);
+      System.arraycopy(keptWords, 0, selection, 0, keptWords.length);
+    }
     for (ColumnReader reader : filteredReaders) {
       activeReader = reader;
       reader.loadBlock(firstRow, blockRowCount, ALL_ROWS, blockRowCount);

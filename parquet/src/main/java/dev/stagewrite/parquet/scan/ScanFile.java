@@ -1,5 +1,6 @@
 package dev.stagewrite.parquet.scan;
 
+import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.parquet.CopiedRowGroup;
 import dev.stagewrite.parquet.LocalFile;
 import dev.stagewrite.parquet.PageHeaderReader;
@@ -8,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,13 +27,19 @@ import org.slf4j.LoggerFactory;
 public final class ScanFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScanFile.class);
 
-  /** Limits the size of a page, and the heap that the buffers of one scan take. */
+  /** Limits the native memory of a column, which holds one whole page. */
+  private static final int MAXIMUM_PAGE_BYTES = 128 << 20;
+
+  /** Limits the estimated heap that the buffers of one scan take. */
   private static final long MAXIMUM_BUFFER_BYTES = 32 << 20;
 
   /**
    * A string is in the page buffer, in the {@link StringHeap} and in the array that DuckDB copies.
    */
   private static final int STRING_COPY_COUNT = 3;
+
+  /** Limits the actual heap of one column's block, whose strings may be far above the mean. */
+  static final long MAXIMUM_BLOCK_BYTES = MAXIMUM_BUFFER_BYTES / STRING_COPY_COUNT;
 
   /** Each page's header stays on the heap, at roughly 150 bytes without its statistics. */
   private static final int MAXIMUM_PAGE_COUNT = 200_000;
@@ -124,11 +133,9 @@ public final class ScanFile {
       throw new IOException("more than " + MAXIMUM_PAGE_COUNT + " pages");
     }
     PageHeader header = headers.readHeader();
-    // One string may fill the page, whatever its row count.
-    int copyCount = column.isString() ? STRING_COPY_COUNT : 1;
     if (header.getUncompressed_page_size() < 0
         || Math.max(header.getUncompressed_page_size(), header.getCompressed_page_size())
-            > MAXIMUM_BUFFER_BYTES / copyCount) {
+            > MAXIMUM_PAGE_BYTES) {
       throw new IOException("oversized page in column " + column.getName());
     }
     if (header.isSetData_page_header()) {
@@ -206,6 +213,13 @@ public final class ScanFile {
         pagesByColumn.remove(index);
       }
     }
+  }
+
+  /** Returns the type of each column, in order. */
+  public Map<String, SqlType> listTypes() {
+    Map<String, SqlType> types = new LinkedHashMap<>();
+    columns.forEach(column -> types.put(column.getName(), column.getSqlType()));
+    return types;
   }
 
   Set<String> getSkippedNames() {

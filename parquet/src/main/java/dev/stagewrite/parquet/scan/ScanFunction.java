@@ -137,8 +137,8 @@ public final class ScanFunction implements AutoCloseable {
       return recordFailure(
           () ->
               cursor.readChunk(
-                  index ->
-                      NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index)));
+                  index -> NativeFunction.DATA_CHUNK_GET_VECTOR.callForBuffer(chunk, (long) index),
+                  /* areReused= */ false));
     }
   }
 }

@@ -59,4 +59,9 @@ public record ScanRequest(ScanInput input, ScanFile file, Map<String, ValueSet> 
                     Collectors.joining("", "(SELECT *", " FROM " + ScanFunction.CALL_SQL + ")"));
     return input.formatSelectFrom(sourceSql, file.getEnumColumns().names());
   }
+
+  /** Returns whether the file has no column of deleted rows, and none that needs a conversion. */
+  public boolean hasOnlyUnconvertedColumns() {
+    return filters.keySet().containsAll(file.listTypes().keySet());
+  }
 }

@@ -18,6 +18,9 @@ import java.util.Arrays;
 final class StringHeap implements AutoCloseable {
   private static final long HIGH_BITS = 0x8080808080808080L;
 
+  /** Copying and checking this many bytes in bulk takes about as long as one separate copy. */
+  private static final int MAXIMUM_RANGE_BYTES_PER_STRING = 128;
+
   private final NativeMemory memory = new NativeMemory();
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final CharBuffer characters = CharBuffer.allocate(1024);
@@ -28,7 +31,10 @@ final class StringHeap implements AutoCloseable {
   private final int[] positions;
   private int externalCount;
 
-  /** Each string follows a zero byte, so that the whole is valid UTF-8 only if every string is. */
+  /**
+   * A separately copied string follows a zero byte, so that a sequence is valid UTF-8 only if each
+   * is.
+   */
   private byte[] bytes = new byte[0];
 
   private int sizeBytes;
@@ -69,6 +75,9 @@ final class StringHeap implements AutoCloseable {
   void addStrings(
       Values values, int[] indexes, int[] rows, int start, int count, long[] words, int firstRow)
       throws IOException {
+    if (addAsciiRange(values.getStringBytes(), words, firstRow, firstRow + count)) {
+      return;
+    }
     if (offsetsByIndex.length < values.getCount()) {
       offsetsByIndex = new int[values.getCount()];
     }
@@ -91,6 +100,61 @@ final class StringHeap implements AutoCloseable {
     checkUtf8(ByteBuffer.wrap(bytes, firstOffset, sizeBytes - firstOffset));
   }
 
+  /**
+   * Adds the strings of the rows from {@code start} to {@code end} with one copy of the range of
+   * {@code source} that holds them. Returns false, and adds nothing, unless they and that range are
+   * ASCII and they fill enough of it.
+   */
+  private boolean addAsciiRange(byte[] source, long[] words, int start, int end) {
+    int[] rows = externalRows;
+    int rowCount = externalCount;
+    long inlineBits = 0;
+    for (int row = start; row < end; row++) {
+      long first = words[2 * row];
+      int externalMask = (MAXIMUM_INLINE_BYTES - (int) first) >> 31;
+      inlineBits |= (first | words[2 * row + 1]) & ~(long) externalMask;
+      rows[rowCount] = row;
+      rowCount -= externalMask;
+    }
+    int rangeStart = Integer.MAX_VALUE;
+    int rangeEnd = 0;
+    for (int index = externalCount; index < rowCount; index++) {
+      int offset = (int) words[2 * rows[index] + 1];
+      rangeStart = Math.min(rangeStart, offset);
+      rangeEnd = Math.max(rangeEnd, offset + (int) words[2 * rows[index]]);
+    }
+    int length = rangeEnd - rangeStart;
+    if ((inlineBits & HIGH_BITS) != 0
+        || length > MAXIMUM_RANGE_BYTES_PER_STRING * (rowCount - externalCount)
+        || !isAscii(source, rangeStart, rangeEnd)) {
+      return false;
+    }
+    int shift = sizeBytes - rangeStart;
+    reserveBytes(length);
+    System.arraycopy(source, rangeStart, bytes, rangeStart + shift, length);
+    for (int index = externalCount; index < rowCount; index++) {
+      words[2 * rows[index] + 1] += shift;
+    }
+    externalCount = rowCount;
+    return true;
+  }
+
+  /** The range has at least 8 bytes. */
+  private static boolean isAscii(byte[] source, int start, int end) {
+    long bits = PageInput.getLong(source, end - Long.BYTES);
+    for (int offset = start; offset < end - Long.BYTES; offset += Long.BYTES) {
+      bits |= PageInput.getLong(source, offset);
+    }
+    return (bits & HIGH_BITS) == 0;
+  }
+
+  private void reserveBytes(int length) {
+    sizeBytes += length;
+    if (sizeBytes > bytes.length) {
+      bytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 2);
+    }
+  }
+
   private int findSpecialStrings(long[] words, int firstRow, int count) {
     int specialCount = 0;
     for (int position = 0; position < count; position++) {
@@ -104,10 +168,7 @@ final class StringHeap implements AutoCloseable {
 
   private int copyString(Values values, int index) {
     int offset = sizeBytes + 1;
-    sizeBytes = offset + values.getLength(index);
-    if (sizeBytes > bytes.length) {
-      bytes = Arrays.copyOf(bytes, sizeBytes + sizeBytes / 2);
-    }
+    reserveBytes(1 + values.getLength(index));
     bytes[offset - 1] = 0;
     values.copyString(index, bytes, offset);
     return offset;

@@ -40,6 +40,10 @@ final class Values {
     return count;
   }
 
+  byte[] getStringBytes() {
+    return stringBytes;
+  }
+
   void setStringBytes(byte[] stringBytes) {
     this.stringBytes = stringBytes;
   }

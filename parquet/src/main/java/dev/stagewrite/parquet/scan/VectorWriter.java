@@ -15,6 +15,7 @@ final class VectorWriter implements AutoCloseable {
   private final @Nullable StringHeap strings;
   private int rowCount;
   private boolean hasNulls;
+  private boolean hasFlushedNulls;
 
   VectorWriter(ColumnReader reader, int capacity) {
     widthBytes = reader.getVectorBytes();
@@ -96,8 +97,10 @@ final class VectorWriter implements AutoCloseable {
     }
   }
 
-  /** Moves the rows, of which there is at least one, to an empty vector. */
-  void flushRows(ByteBuffer vector) {
+  /**
+   * Moves the rows, of which there is at least one, to a vector that is empty or {@code isReused}.
+   */
+  void flushRows(ByteBuffer vector, boolean isReused) {
     ByteBuffer data =
         NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) widthBytes * rowCount);
     if (strings != null) {
@@ -108,14 +111,18 @@ final class VectorWriter implements AutoCloseable {
     } else {
       putNarrowValues(data);
     }
-    if (hasNulls) {
+    if (!hasNulls && isReused && hasFlushedNulls) {
+      Arrays.fill(validity, -1L);
+    }
+    if (hasNulls || (isReused && hasFlushedNulls)) {
       NativeFunction.VECTOR_ENSURE_VALIDITY_WRITABLE.call(vector);
       NativeFunction.VECTOR_GET_VALIDITY
-          .callForBuffer(vector, (long) rowCount)
+          .callForBuffer(vector, (long) Long.SIZE * validity.length)
           .asLongBuffer()
-          .put(validity, 0, (rowCount + 63) / 64);
+          .put(validity);
     }
     rowCount = 0;
+    hasFlushedNulls = hasNulls;
     hasNulls = false;
   }
 

@@ -5,6 +5,7 @@ import static dev.stagewrite.planner.source.InputFixture.createFilter;
 import static dev.stagewrite.planner.source.RandomParquetFile.chooseElement;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -14,6 +15,7 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.FetchedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.InputFilter.Operator;
+import dev.stagewrite.parquet.scan.OversizedValuesException;
 import dev.stagewrite.parquet.scan.ScanFunction;
 import dev.stagewrite.parquet.scan.ScanRequest;
 import dev.stagewrite.planner.source.RandomParquetFile.FooterKey;
@@ -252,13 +254,14 @@ class ScanPropertyTest extends InputTestBase {
   }
 
   @Test
-  void leavesPageThatMayHoldOneHugeStringToDuckDb() throws IOException {
+  void refusesBlockWithHugeString() throws IOException {
     fixture.writeParquet(
         "skewed.parquet",
         "SELECT if(range = 7, repeat('x', 22000000), range::VARCHAR) AS note FROM range(60000)",
         "DICTIONARY_SIZE_LIMIT 0",
         "PARQUET_VERSION v1");
-    assertThat(scanDigest("skewed.parquet", List.of(), "true")).isEmpty();
+    assertThatThrownBy(() -> scanDigest("skewed.parquet", List.of(), "true"))
+        .hasCauseInstanceOf(OversizedValuesException.class);
   }
 
   @Test

@@ -1,0 +1,128 @@
+package dev.stagewrite.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.executor.Batch;
+import dev.stagewrite.executor.BatchRunner;
+import dev.stagewrite.executor.JobRunner;
+import dev.stagewrite.executor.ScanReader;
+import dev.stagewrite.planner.request.QueryRequest;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A batch that bypasses its SQL gives the rows of that SQL. */
+class DirectScanTest {
+  private static final String RANK_SQL = "row_number() OVER (PARTITION BY k ORDER BY id DESC)";
+
+  @TempDir private static Path directory;
+  private static QueryFixture fixture;
+
+  @BeforeAll
+  static void createInputs() throws SQLException {
+    fixture = new QueryFixture(directory);
+    // Each column has NULLs in other chunks, since the vectors are reused.
+    fixture.addInput(
+        "e",
+        """
+        SELECT range AS id, range % 117000 * 7919 % 117001 AS k,
+          if(range // 3000 % 2 = 0 AND range % 3 = 0, NULL, md5(range::VARCHAR)) AS text,
+          if(range % 7000 = 0, NULL, 'a rather long kind ' || range % 3) AS kind,
+          if(range % 9000 < 5, 'é', '') || md5(text) AS accented,
+          if(range // 5000 % 3 = 1, NULL, range % 100)::SMALLINT AS tiny, range % 2 = 0 AS flag,
+          (range * 1.5)::DECIMAL(30, 2) AS wide, DATE '2027-01-01' + (range % 3)::INTEGER AS day
+        FROM range(120000)""",
+        2);
+    fixture.addInput("many", "FROM e WHERE id < 30000 OR id > 117000", 12);
+    fixture.addInput("late", "SELECT * REPLACE (id + 1000000 AS id) FROM e WHERE id % 97 = 0", 1);
+    fixture.addInput("narrow", "SELECT range::INTEGER AS id FROM range(5000)", 2);
+  }
+
+  @AfterAll
+  static void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  /** Runs the job, compares its rows with DuckDB's, and returns the readers of its last stage. */
+  private static List<ScanReader> runQuery(QueryRequest request) {
+    Job job = fixture.openJob(request);
+    List<ScanReader> readers = new ArrayList<>();
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
+        readers.clear();
+        for (int batchIndex : JobRunner.resolveBatches(job, stageIndex)) {
+          try (Batch batch = runner.createBatch(batchIndex)) {
+            batch.fetchInput();
+            batch.computeResult();
+            readers.add(batch.getScanReader());
+            assertThat(batch.stageResult(() -> {})).isPresent();
+          }
+        }
+      }
+    }
+    new Committer(job).commitJob();
+    fixture.assertSameRows(job.getTable(), request.sql());
+    return readers;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM e",
+        "SELECT kind AS a, kind AS b, tiny FROM e",
+        "FROM e QUALIFY " + RANK_SQL + " = 1",
+        "FROM many QUALIFY " + RANK_SQL + " = 1",
+        "SELECT * EXCLUDE (r) FROM (SELECT *, " + RANK_SQL + " AS r FROM many) WHERE r < 2",
+        "FROM (FROM many UNION ALL FROM late WHERE flag) QUALIFY " + RANK_SQL + " = 1"
+      })
+  void copiesRowsWithoutQuery(String sql) {
+    assertThat(runQuery(fixture.createRequest(sql))).contains(ScanReader.DIRECT);
+  }
+
+  @Test
+  void writesPartitionedTable() {
+    runQuery(fixture.createRequest("FROM e").withPartitionBy(List.of("day", "kind")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM e WHERE id % 2 = 0",
+        "SELECT id, tiny + 1 AS tiny FROM e",
+        "SELECT id FROM narrow UNION ALL SELECT id + 1 FROM e",
+        "SELECT id FROM late UNION ALL SELECT id FROM late WHERE flag",
+        "SELECT * EXCLUDE (r) FROM (SELECT *, "
+            + RANK_SQL
+            + " AS r FROM many) WHERE r <= 1 AND r <> 1",
+        "SELECT * EXCLUDE (r) FROM (SELECT *, " + RANK_SQL + " AS r FROM many) WHERE r = 1 AND flag"
+      })
+  void keepsComputationsOfQuery(String sql) {
+    runQuery(fixture.createRequest(sql));
+  }
+
+  @Test
+  void runsBatchWithHugeStringAgainOnDuckDbsReader() {
+    String rowsSql =
+        "SELECT if(range = 7, repeat('x', 12000000), range::VARCHAR) AS note FROM range(60000)";
+    fixture.executeSql("CREATE VIEW skewed AS " + rowsSql + " UNION ALL SELECT 'a'");
+    fixture.addFile(
+        "skewed",
+        "0.parquet",
+        rowsSql,
+        "COMPRESSION zstd, DICTIONARY_SIZE_LIMIT 0, PARQUET_VERSION v1");
+    fixture.addFile("skewed", "1.parquet", "SELECT 'a' AS note");
+    assertThat(runQuery(fixture.createRequest("FROM skewed")))
+        .contains(ScanReader.DUCKDB, ScanReader.DIRECT);
+    assertThat(runQuery(fixture.createRequest("SELECT length(note) AS size FROM skewed")))
+        .contains(ScanReader.DUCKDB, ScanReader.FUNCTION);
+  }
+}
