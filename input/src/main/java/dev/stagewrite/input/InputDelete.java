@@ -1,6 +1,7 @@
 package dev.stagewrite.input;
 
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.DeletionVector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,16 @@ public record InputDelete(
    * @param scope identifies the partition whose older rows are deleted
    */
   public record Equality(String fieldIds, String scope, long sequenceNumber) {}
+
+  /** Describes {@code vector}. */
+  public static InputDelete of(DeletionVector vector) {
+    return new InputDelete(
+        vector.location(),
+        vector.sizeBytes(),
+        vector.cardinality(),
+        new InputFile.Range(vector.offset(), vector.length()),
+        null);
+  }
 
   public InputFile toInputFile() {
     return new InputFile(location, sizeBytes, null);

@@ -108,6 +108,21 @@ public record StagePlan(
         hints);
   }
 
+  /** Returns the same stage with another reproducibility. */
+  public StagePlan withReproducibility(Reproducibility value) {
+    return new StagePlan(
+        kind,
+        sql,
+        description,
+        sources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        value,
+        isOrderSensitive,
+        hints);
+  }
+
   /** Returns the same stage with other sources. */
   public StagePlan withSources(List<StageSource> otherSources) {
     return new StagePlan(

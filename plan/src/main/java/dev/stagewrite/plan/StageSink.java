@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = TableSink.class, name = "table"),
   @JsonSubTypes.Type(value = ExchangeSink.class, name = "exchange"),
-  @JsonSubTypes.Type(value = RemovalSink.class, name = "removal")
+  @JsonSubTypes.Type(value = RemovalSink.class, name = "removal"),
+  @JsonSubTypes.Type(value = PositionSink.class, name = "positions")
 })
-public sealed interface StageSink permits TableSink, ExchangeSink, RemovalSink {}
+public sealed interface StageSink permits TableSink, ExchangeSink, RemovalSink, PositionSink {}

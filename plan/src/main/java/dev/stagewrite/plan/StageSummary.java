@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query stage as the commands show it.
  *
- * @param sink {@code table}, {@code removed files}, or {@code exchange} with the number of its
- *     partitions
+ * @param sink {@code table}, {@code positions}, {@code removed rows}, or {@code exchange} with the
+ *     number of its partitions
  * @param dependencies the stages that must be staged before this one can run
  * @param batchCount null until the stage record has decided it
  */
@@ -48,7 +48,9 @@ public record StageSummary(
                 + (exchange.keyColumns().isEmpty()
                     ? ""
                     : " of " + exchange.partitionCount() + " partitions")
-            : stage.sink() instanceof RemovalSink ? "removed files" : "table";
+            : stage.sink() instanceof RemovalSink
+                ? "removed rows"
+                : stage.sink() instanceof PositionSink ? "positions" : "table";
     return new StageSummary(
         index,
         stage.description(),

@@ -143,13 +143,13 @@ public final class QueryPlanner {
         engine -> {
           QueryRequest bound = ParameterBinder.bindParameters(engine, request);
           return request.mode().isRewrite()
-              ? CorrectionPlanner.defineJob(
-                  Table.at(environment, request.table()),
-                  engine,
-                  bound,
-                  head,
-                  (query, queryHead, otherSources) ->
-                      defineJob(query, queryHead, session, locator, engine, otherSources))
+              ? new CorrectionPlanner(
+                      Table.at(environment, request.table()),
+                      engine,
+                      bound,
+                      (query, queryHead, otherSources) ->
+                          defineJob(query, queryHead, session, locator, engine, otherSources))
+                  .defineJob(head)
               : defineJob(bound, head, session, locator, engine, Map.of());
         });
   }

@@ -2,8 +2,8 @@ package dev.stagewrite.input.fetch;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.input.FieldMapping;
@@ -22,13 +22,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the indexes of the deleted rows of some data files. Every kind of delete becomes a bitmap,
  * so that the query's scan needs no join, which could reorder its rows.
  */
-final class DeletedRows {
+public final class DeletedRows {
 
   private static final String FILE_INDEX_NAME = "stagewrite_file_index";
   private static final String SCOPE_NAME = "stagewrite_scope";
@@ -55,7 +50,7 @@ final class DeletedRows {
   }
 
   /** Returns a bitmap for each file of {@code input}. */
-  static List<BitSet> readBitmaps(InputFetcher fetcher, PinnedInput input) {
+  public static List<BitSet> readBitmaps(InputFetcher fetcher, PinnedInput input) {
     DeletedRows rows = new DeletedRows(fetcher, input);
     if (input.files().stream().anyMatch(file -> file.deletes() != null)) {
       fetcher.getEnvironment().parallelism().forEachIndex(input.files().size(), rows::readVectors);
@@ -72,31 +67,14 @@ final class DeletedRows {
       if (range == null) {
         continue;
       }
-      byte[] content =
-          fetcher
-              .getEnvironment()
-              .store()
-              .readBytes(delete.location(), null, range.start(), Math.toIntExact(range.length()));
-      DeleteFile description =
-          FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
-              .ofPositionDeletes()
-              .withFormat(FileFormat.PUFFIN)
-              .withPath(delete.location().uri())
-              .withFileSizeInBytes(delete.sizeBytes())
-              .withRecordCount(delete.rowCount())
-              .withReferencedDataFile(file.location().uri())
-              .withContentOffset(range.start())
-              .withContentSizeInBytes(range.length())
-              .build();
-      try {
-        PositionDeleteIndex.deserialize(content, description)
-            .forEach(position -> bitmaps.get(fileIndex).set(Math.toIntExact(position)));
-      } catch (RuntimeException e) {
-        throw new StagewriteException(
-            ErrorCode.INVALID_INPUT,
-            "Cannot read the deletion vector in " + delete.location() + ": " + e,
-            e);
-      }
+      new DeletionVector(
+              delete.location(),
+              delete.sizeBytes(),
+              range.start(),
+              range.length(),
+              delete.rowCount())
+          .readBitmap(fetcher.getEnvironment().store())
+          .forEach(position -> bitmaps.get(fileIndex).set(Math.toIntExact(position)));
     }
   }
 

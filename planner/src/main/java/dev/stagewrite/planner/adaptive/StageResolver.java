@@ -47,8 +47,8 @@ public final class StageResolver {
   public StageResolver(Job job, IntSupplier countSlots) {
     this.job = job;
     this.stages = new JobStages(job);
-    this.corrections = new CorrectionResolver(stages);
     this.outputs = new ExchangeOutputs(stages);
+    this.corrections = new CorrectionResolver(stages, outputs);
     this.countSlots = countSlots;
   }
 

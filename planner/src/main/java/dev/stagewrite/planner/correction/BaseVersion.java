@@ -10,14 +10,14 @@ import dev.stagewrite.core.table.ColumnBounds;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Column;
-import dev.stagewrite.engine.Engine;
-import dev.stagewrite.exchange.ExchangeWriter;
+import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.encoder.FileOptions;
 import dev.stagewrite.parquet.predicate.InputFilter;
-import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.RemovalSink;
+import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.planner.source.IcebergSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,10 +32,16 @@ import org.jspecify.annotations.Nullable;
 /** The current version of the table that a job corrects, as an input of that job. */
 public final class BaseVersion {
   /** The name of the input, and of its view in every stage. */
-  public static final String INPUT_NAME = "stagewrite_base";
+  public static final String INPUT_NAME = RemovalSink.INPUT_NAME;
 
   /** The input without its files, and those in the order of their partitions. */
-  public record Selection(PinnedInput input, List<BaseFile> files) {}
+  public record Selection(PinnedInput input, List<BaseFile> files) {
+    /** Returns the selection of a table that does not exist yet. */
+    static Selection createEmpty(Schema schema) {
+      PinnedInput input = PinnedInput.ofIceberg(INPUT_NAME, schema, List.of());
+      return new Selection(input.withColumns(addFileColumns(input.columns())), List.of());
+    }
+  }
 
   private final Table table;
   private final TableHead head;
@@ -51,15 +57,27 @@ public final class BaseVersion {
             table.getLocation(),
             head.metadata(),
             head.metadata().currentSnapshot());
-    for (Column column : source.getColumns()) {
-      if (addInternalColumns(List.of()).stream()
-          .map(Column::name)
-          .anyMatch(column.name()::equalsIgnoreCase)) {
+  }
+
+  /** Returns the columns of a table, none of which may have the name of an internal one. */
+  static List<Column> listColumns(Table table, TableHead head) {
+    List<Column> columns = IcebergTypes.toColumns(head.metadata().schema());
+    List<Column> internalColumns = addInternalColumns(List.of());
+    for (Column column : columns) {
+      if (internalColumns.stream().map(Column::name).anyMatch(column.name()::equalsIgnoreCase)) {
         throw StagewriteException.ofInvalidInput(
             "Cannot replace files of table %s: its column name '%s' is reserved",
             table.getLocation(), column.name());
       }
     }
+    return columns;
+  }
+
+  static List<ScanSource> listScans(QueryPlan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> stage.listScans().stream())
+        .filter(scan -> scan.inputName().equals(INPUT_NAME))
+        .toList();
   }
 
   public IcebergSource getSource() {
@@ -71,11 +89,7 @@ public final class BaseVersion {
    * of the fields {@code boundFieldIds}.
    */
   public Selection selectFiles(
-      Engine engine,
-      List<InputFilter> filters,
-      Rewrite rewrite,
-      List<Integer> boundFieldIds,
-      Schema jobSchema) {
+      List<InputFilter> filters, Rewrite rewrite, List<Integer> boundFieldIds, Schema jobSchema) {
     PinnedInput input = source.pinInput(filters);
     boolean hasLineage = FileOptions.hasRowLineage(head.metadata().formatVersion(), jobSchema);
     Map<Location, DataFile> entries = readEntries(new Rewrite(rewrite.filterJson(), boundFieldIds));
@@ -99,21 +113,12 @@ public final class BaseVersion {
       }
       partition.add(file.withRowCount(entry.recordCount()));
     }
-    List<long[]> idsAndHashes =
-        engine.query(
-            "SELECT %1$s, (%2$s >> 32)::BIGINT FROM range(%3$s) ids(%1$s) ORDER BY 2, 1"
-                .formatted(
-                    RemovalSink.FILE_ID_COLUMN,
-                    ExchangeWriter.formatHash(
-                        new ExchangeSink(List.of(), List.of(RemovalSink.FILE_ID_COLUMN))),
-                    input.files().size()),
-            row -> new long[] {row.getLong(1), row.getLong(2)});
     List<BaseFile> files = new ArrayList<>();
     for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
       for (InputFile file : partitions.get(partitionIndex)) {
-        long[] idAndHash = idsAndHashes.get(files.size());
+
         Map<String, @Nullable String> values = new TreeMap<>(file.partitionValues());
-        values.put(RemovalSink.FILE_ID_COLUMN, String.valueOf(idAndHash[0]));
+        values.put(ChangeColumns.FILE_ID, String.valueOf(files.size()));
         values.put(BaseFile.PARTITION_COLUMN, String.valueOf(partitionIndex));
         DataFile entry = requireNonNull(entries.get(file.location()));
         if (hasLineage) {
@@ -122,7 +127,7 @@ public final class BaseVersion {
         files.add(
             new BaseFile(
                 file.withPartitionValues(values),
-                idAndHash[1],
+                entry.location().equals(file.location().uri()) ? null : entry.location(),
                 entry.recordCount(),
                 boundFieldIds.stream()
                     .map(
@@ -135,7 +140,7 @@ public final class BaseVersion {
     }
     PinnedInput base =
         input
-            .withColumns(addFileColumns(input.columns()))
+            .withColumns(addFileColumns(listColumns(table, head)))
             .withFilters(List.of())
             .withFiles(List.of());
     return new Selection(hasLineage ? RowLineage.addColumns(base) : base, files);
@@ -148,7 +153,8 @@ public final class BaseVersion {
 
   private static List<Column> addFileColumns(List<Column> tableColumns) {
     List<Column> columns = new ArrayList<>(tableColumns);
-    columns.add(new Column(RemovalSink.FILE_ID_COLUMN, "BIGINT"));
+    columns.add(new Column(ChangeColumns.FILE_ID, "BIGINT"));
+    columns.add(new Column(ChangeColumns.POSITION, "BIGINT"));
     columns.add(new Column(BaseFile.PARTITION_COLUMN, "INTEGER"));
     return columns;
   }

@@ -1,6 +1,5 @@
 package dev.stagewrite.planner.correction;
 
-import dev.stagewrite.input.InputFile;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.BatchInput;
 import dev.stagewrite.plan.SizingSettings;
@@ -8,9 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
@@ -29,7 +28,6 @@ record CompactionSelector(long targetSizeBytes, @Nullable SortBoundsReader sortB
   private static final double MINIMUM_SIZE_RATIO = 0.75;
 
   private static final double MAXIMUM_SIZE_RATIO = 1.8;
-  private static final int REMOVAL_BATCH_FILE_COUNT = 5000;
 
   /** A string or binary bound in a manifest may be truncated if it has this many bytes. */
   private static final int TRUNCATED_BOUND_BYTES = 16;
@@ -141,8 +139,8 @@ record CompactionSelector(long targetSizeBytes, @Nullable SortBoundsReader sortB
   /** Combines small groups of different partitions into batches. */
   static List<BatchDescription> divideGroups(List<List<BaseFile>> groups, SizingSettings sizing) {
     long batchBytes =
-        CorrectionResolver.chooseRewriteBytes(
-            sizing, groups.stream().mapToLong(BaseFile::sumSizeBytes).sum());
+        new FileDivider(sizing)
+            .chooseCompactionBytes(groups.stream().mapToLong(BaseFile::sumSizeBytes).sum());
     List<List<BaseFile>> batches = new ArrayList<>();
     String lastPartition = "";
     long freeBytes = 0;
@@ -163,24 +161,6 @@ record CompactionSelector(long targetSizeBytes, @Nullable SortBoundsReader sortB
             files ->
                 BatchDescription.of(
                     BaseVersion.INPUT_NAME, BatchInput.of(BaseFile.toInputFiles(files))))
-        .toList();
-  }
-
-  /** Returns batches that name {@code files} and read none of them. */
-  static List<BatchDescription> divideRemovals(List<BaseFile> files) {
-    List<InputFile> names =
-        files.stream().map(base -> new InputFile(base.file().location(), 0, null)).toList();
-    return IntStream.iterate(
-            0,
-            start -> start == 0 || start < names.size(),
-            start -> start + REMOVAL_BATCH_FILE_COUNT)
-        .mapToObj(
-            start ->
-                BatchDescription.of(
-                    BaseVersion.INPUT_NAME,
-                    BatchInput.of(
-                        names.subList(
-                            start, Math.min(names.size(), start + REMOVAL_BATCH_FILE_COUNT)))))
         .toList();
   }
 }

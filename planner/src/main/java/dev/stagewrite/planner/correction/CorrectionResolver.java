@@ -8,356 +8,233 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StageRecord;
-import dev.stagewrite.core.job.StagedFile;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.ColumnBounds;
+import dev.stagewrite.core.table.DeletionVector;
+import dev.stagewrite.exchange.ExchangeOutputs;
+import dev.stagewrite.exchange.ExchangeSizes;
+import dev.stagewrite.input.InputDelete;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.plan.BatchDescription;
-import dev.stagewrite.plan.BatchInput;
-import dev.stagewrite.plan.ExchangeRange;
 import dev.stagewrite.plan.ExchangeSink;
-import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.JobStages;
+import dev.stagewrite.plan.PlanDefects;
+import dev.stagewrite.plan.PositionSink;
+import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.RemovalSink;
-import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StageDecision;
 import dev.stagewrite.plan.StagePlan;
-import dev.stagewrite.planner.correction.CorrectionStages.Step;
-import java.util.ArrayList;
-import java.util.HashMap;
+import dev.stagewrite.planner.correction.SearchRecord.Step;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides the batches of the {@link CorrectionStages} of one job. It needs no engine. Thread-safe.
+ * Decides the batches of the stages that a {@link RowChangePlanner} added to one job, except those
+ * that only divide an exchange. It needs no engine. Thread-safe.
  */
 public final class CorrectionResolver {
   /** An estimate of the memory that one key column of one row takes in a hash table. */
   private static final long KEY_BYTES = 32;
 
-  private static final long PARTITION_ROW_COUNT = 8_000_000;
-  private static final long MINIMUM_BATCH_BYTES = 1_000_000;
-  private static final long REWRITE_BATCH_BYTES = 160_000_000;
+  /** One batch decodes this many bytes of changed rows faster than another stage starts. */
+  private static final long SINGLE_BATCH_CHANGE_BYTES = 64_000_000;
 
-  /** A search reads only a few columns of its files. */
-  private static final long SEARCH_BATCH_BYTES = 1_000_000_000;
+  /** The keys of one exchange partition fit the hash table of a slot. */
+  private static final long PARTITION_ROW_COUNT = 8_000_000;
 
   private final JobStages stages;
-  private final Job job;
+  private final ExchangeOutputs outputs;
   private final SizingSettings sizing;
-  private @Nullable Correction correction;
-  private @Nullable StagedResult result;
+  private final FileDivider divider;
+  private @Nullable SearchRecord record;
+  private @Nullable SearchInput searchInput;
 
-  /** The files of an upsert's query, and the base files whose key bounds overlap theirs. */
-  private record StagedResult(List<InputFile> files, long rowCount, List<BaseFile> candidates) {}
-
-  private record ResultFile(InputFile file, long rowCount, List<ColumnBounds> keyBounds) {}
-
-  public CorrectionResolver(JobStages stages) {
+  /** Creates the resolver of a job, whose exchanges {@code outputs} measures. */
+  public CorrectionResolver(JobStages stages, ExchangeOutputs outputs) {
     this.stages = stages;
-    this.job = stages.getJob();
+    this.outputs = outputs;
     this.sizing = stages.getPlan().sizing();
+    this.divider = new FileDivider(sizing);
   }
 
-  /** Returns the record of a stage, or empty unless it is one of the {@link CorrectionStages}. */
+  /** Returns the record of a stage, or empty if the stage is decided as that of any query. */
   public synchronized Optional<StageRecord> decideStage(int stageIndex) {
-    if (stages.getPlan().stages().stream()
-        .noneMatch(stage -> stage.sink().equals(new RemovalSink(false)))) {
+    List<StagePlan> plans = stages.getPlan().stages();
+    if (plans.stream().noneMatch(stage -> stage.sink() instanceof PositionSink)) {
       return Optional.empty();
     }
-    if (correction == null) {
-      correction = Correction.read(job);
+    if (record == null) {
+      record = SearchRecord.read(stages.getJob());
     }
-    if (stageIndex < correction.firstStage()) {
+    SearchRecord search = record;
+    if (stageIndex < search.firstStage()) {
       return Optional.empty();
     }
-    StagePlan plan = stages.getPlan().stages().get(stageIndex);
-    CorrectionStages steps =
-        new CorrectionStages(
-            correction,
-            plan.sources().get(0) instanceof ScanSource scan ? scan.enumCandidates() : Set.of());
-    Step step = steps.listSteps().get(stageIndex - correction.firstStage());
-    List<BatchDescription> batches;
-    if (correction.condition() != null) {
-      batches =
-          step == Step.COUNT_MATCHES ? divideSearch(correction.files()) : divideRewrite(steps, 0);
-    } else {
-      StagedResult staged = getResult(correction);
-      if (staged.rowCount() * KEY_BYTES * correction.keys().size()
-          <= sizing.broadcastLimitBytes()) {
-        plan = steps.createUpsertStage(step, staged.files());
-        batches = divideWithBroadcast(steps, step, staged);
-      } else {
-        int partitionCount = countPartitions(staged);
-        plan =
-            plan.sink() instanceof ExchangeSink sink
-                ? plan.withSink(sink.withPartitionCount(partitionCount))
-                : plan;
-        batches = divideWithExchanges(steps, step, staged, partitionCount);
-      }
+    StagePlan plan = plans.get(stageIndex);
+    Step step = search.steps().get(stageIndex - search.firstStage());
+    if (plan.sink() instanceof RemovalSink sink) {
+      return createRecord(stageIndex, plan, divideRemovals(search, sink.writesVectors()));
     }
+    if (step == Step.REWRITE_FILES) {
+      return createRecord(stageIndex, plan, divideRewrite(search));
+    }
+    SearchInput input = getSearchInput(search);
+    if (input.isBroadcast()) {
+      StagePlan broadcast = search.broadcastPlans().get(step);
+      return broadcast == null
+          ? createRecord(stageIndex, plan, List.of())
+          : createRecord(
+              stageIndex,
+              input.addResultFiles(broadcast),
+              broadcast.sources().get(0).mode() == ReadMode.SPLIT
+                  ? divider.divideSearch(input.candidates())
+                  : List.of(BatchDescription.EMPTY));
+    }
+    if (plan.listScans().isEmpty()) {
+      return Optional.empty();
+    }
+    List<BatchDescription> batches =
+        step == Step.HASH_KEYS
+            ? divider.divideResult(plan.sources().get(0).viewName(), input.resultFiles())
+            : divider.divideSearch(input.candidates());
+    return createRecord(
+        stageIndex,
+        plan.withSink(((ExchangeSink) plan.sink()).withPartitionCount(countPartitions(input))),
+        batches.isEmpty() ? List.of(BatchDescription.EMPTY) : batches);
+  }
+
+  private static Optional<StageRecord> createRecord(
+      int stageIndex, StagePlan plan, List<BatchDescription> batches) {
     return Optional.of(
         new StageRecord(
             batches.size(),
             Json.MAPPER.valueToTree(StageDecision.of(plan, stageIndex, batches, null))));
   }
 
-  private List<BatchDescription> divideWithBroadcast(
-      CorrectionStages steps, Step step, StagedResult staged) {
-    return switch (step) {
-      case HASH_RESULT_KEYS, HASH_BASE_KEYS, JOIN_KEYS -> List.of();
-      case CHECK_KEYS -> List.of(BatchDescription.EMPTY);
-      case COUNT_MATCHES -> divideSearch(staged.candidates());
-      case REWRITE_FILES -> divideRewrite(steps, 0);
-    };
+  private SearchInput getSearchInput(SearchRecord search) {
+    if (searchInput == null) {
+      searchInput = measureInput(search);
+    }
+    return searchInput;
   }
 
-  private List<BatchDescription> divideWithExchanges(
-      CorrectionStages steps, Step step, StagedResult staged, int partitionCount) {
-    return switch (step) {
-      case HASH_RESULT_KEYS ->
-          divideFiles(CorrectionStages.RESULT_NAME, staged.files(), SEARCH_BATCH_BYTES, 1);
-      case HASH_BASE_KEYS -> divideSearch(staged.candidates());
-      case CHECK_KEYS, JOIN_KEYS ->
-          dividePartitions(steps.getStageIndex(step), partitionCount, List.of());
-      case COUNT_MATCHES ->
-          dividePartitions(steps.getStageIndex(step), partitionCount, staged.candidates());
-      case REWRITE_FILES -> divideRewrite(steps, partitionCount);
-    };
+  private SearchInput measureInput(SearchRecord search) {
+    LongPredicate fitsBroadcast =
+        rowCount -> rowCount * KEY_BYTES * search.keyCount() <= sizing.broadcastLimitBytes();
+    Integer sourceStage = search.sourceStage();
+    if (sourceStage != null) {
+      ExchangeSizes sizes = outputs.resolveOutput(sourceStage).measureRows();
+      return new SearchInput(
+          search.keyCount() > 0
+              ? fitsBroadcast.test(sizes.rowCount())
+              : sizes.decodedBytes()
+                  <= Math.min(SINGLE_BATCH_CHANGE_BYTES, sizing.broadcastLimitBytes()),
+          sizes.rowCount(),
+          List.of(),
+          sizes.rowCount() == 0 ? List.of() : search.files());
+    }
+    if (search.keyCount() == 0) {
+      return new SearchInput(true, 0, List.of(), search.files());
+    }
+    Job job = stages.getJob();
+    List<Types.NestedField> keys =
+        search.resultKeyIds().stream().map(job.getSpec().schema()::findField).toList();
+    return SearchInput.ofResult(
+        IntStream.range(0, search.firstStage())
+            .filter(stageIndex -> job.getPlan().stages().get(stageIndex).isPublished())
+            .mapToObj(
+                stageIndex ->
+                    readFragments(
+                        stageIndex,
+                        fragment ->
+                            fragment.files().stream()
+                                .map(file -> SearchInput.ResultFile.of(file, keys))
+                                .toList()))
+            .flatMap(List::stream)
+            .toList(),
+        keys,
+        search.files(),
+        fitsBroadcast);
   }
 
-  private int countPartitions(StagedResult staged) {
+  /** Returns the slot count times a power of two, as for any exchange. */
+  private int countPartitions(SearchInput input) {
     long rowCount =
-        staged.rowCount() + staged.candidates().stream().mapToLong(BaseFile::rowCount).sum();
-    return (int)
-        Math.min(
-            CorrectionStages.MAXIMUM_BATCH_COUNT,
-            1
-                + Math.max(
-                    rowCount / PARTITION_ROW_COUNT,
-                    Math.min(sizing.slotCount() - 1, staged.candidates().size())));
-  }
-
-  /**
-   * Returns a batch for each exchange partition. It names, but does not read, the {@code files}
-   * whose ids it has.
-   */
-  private List<BatchDescription> dividePartitions(
-      int stageIndex, int partitionCount, List<BaseFile> files) {
-    Map<Integer, List<InputFile>> filesByPartition =
-        files.stream()
-            .collect(
-                Collectors.groupingBy(
-                    base -> getPartition(base, partitionCount),
-                    Collectors.mapping(
-                        base ->
-                            new InputFile(base.file().location(), 0, null)
-                                .withPartitionValues(base.file().partitionValues()),
-                        Collectors.toList())));
-    List<BatchDescription> batches = new ArrayList<>();
-    for (int partition = 0; partition < partitionCount; partition++) {
-      batches.add(
-          new BatchDescription(
-              filesByPartition.containsKey(partition)
-                  ? Map.of(BaseVersion.INPUT_NAME, BatchInput.of(filesByPartition.get(partition)))
-                  : Map.of(),
-              selectRanges(stageIndex, partition, partition, partitionCount)));
+        input.rowCount() + input.candidates().stream().mapToLong(BaseFile::rowCount).sum();
+    int count = sizing.slotCount();
+    while (count < rowCount / PARTITION_ROW_COUNT) {
+      count *= 2;
     }
-    return batches;
+    return Math.min(FileDivider.MAXIMUM_PARTITION_COUNT, count);
   }
 
-  private Map<String, ExchangeRange> selectRanges(
-      int stageIndex, int firstPartition, int lastPartition, int partitionCount) {
-    Map<String, ExchangeRange> ranges = new TreeMap<>();
-    for (ExchangeSource source : stages.getPlan().stages().get(stageIndex).listExchanges()) {
-      int producerCount = stages.readBatchCount(source.producerStage());
-      if (producerCount > 0) {
-        ranges.put(
-            source.viewName(),
-            new ExchangeRange(
-                0, producerCount, firstPartition, lastPartition + 1, partitionCount, 0));
-      }
-    }
-    return ranges;
-  }
-
-  private static int getPartition(BaseFile file, int partitionCount) {
-    return (int) ((file.idHash() * partitionCount) >>> 32);
-  }
-
-  /** A search copies no value, so it verifies no checksum. */
-  private List<BatchDescription> divideSearch(List<BaseFile> files) {
-    return divideFiles(
-        BaseVersion.INPUT_NAME,
-        files.stream().map(base -> base.file().withRowCount(null)).toList(),
-        SEARCH_BATCH_BYTES,
-        1);
-  }
-
-  /**
-   * Divides the removed files that keep a row. With a {@code partitionCount}, each batch also reads
-   * its files' matching keys.
-   */
-  private List<BatchDescription> divideRewrite(CorrectionStages steps, int partitionCount) {
-    Map<Location, Long> matchedRowCounts = new HashMap<>();
-    readFragments(steps.getStageIndex(Step.COUNT_MATCHES), Fragment::removedFiles)
-        .forEach(
-            removed ->
-                matchedRowCounts.merge(removed.location(), removed.matchedRowCount(), Long::sum));
-    List<BaseFile> files =
-        steps.correction().files().stream()
-            .filter(
-                base ->
-                    matchedRowCounts.getOrDefault(base.file().location(), Long.MAX_VALUE)
-                        < base.rowCount())
-            .toList();
-    List<BatchDescription> batches = new ArrayList<>();
-    int fileIndex = 0;
-    for (BatchDescription batch :
-        divideFiles(BaseVersion.INPUT_NAME, BaseFile.toInputFiles(files), REWRITE_BATCH_BYTES, 2)) {
-      int firstPartition = getPartition(files.get(fileIndex), partitionCount);
-      fileIndex += requireNonNull(batch.splits().get(BaseVersion.INPUT_NAME)).files().size();
-      batches.add(
-          partitionCount == 0
-              ? batch
-              : new BatchDescription(
-                  batch.splits(),
-                  selectRanges(
-                      steps.getStageIndex(Step.REWRITE_FILES),
-                      firstPartition,
-                      getPartition(files.get(fileIndex - 1), partitionCount),
-                      partitionCount)));
-    }
-    return batches;
-  }
-
-  private List<BatchDescription> divideFiles(
-      String viewName, List<InputFile> files, long maximumBytes, int batchCountPerSlot) {
-    long totalBytes = BatchInput.of(files).sumSizeBytes();
-    long batchBytes =
-        Math.max(
-            chooseBatchBytes(sizing, totalBytes, maximumBytes, batchCountPerSlot),
-            viewName.equals(BaseVersion.INPUT_NAME)
-                ? 1
-                : totalBytes / CorrectionStages.MAXIMUM_BATCH_COUNT + 1);
-    // A file belongs to the batch in whose share of all bytes it starts, so no small batch is left
-    // over.
-    Map<Long, List<InputFile>> groups = new TreeMap<>();
-    long offset = 0;
-    for (InputFile file : files) {
-      groups.computeIfAbsent(offset / batchBytes, index -> new ArrayList<>()).add(file);
-      offset += file.sizeBytes();
-    }
-    return groups.values().stream()
-        .map(group -> BatchDescription.of(viewName, BatchInput.of(group)))
-        .toList();
-  }
-
-  /** Returns the size of a batch that rewrites some of {@code totalBytes}. */
-  static long chooseRewriteBytes(SizingSettings sizing, long totalBytes) {
-    return chooseBatchBytes(sizing, totalBytes, REWRITE_BATCH_BYTES, 4);
-  }
-
-  private static long chooseBatchBytes(
-      SizingSettings sizing, long totalBytes, long maximumBytes, int batchCountPerSlot) {
-    return Objects.requireNonNullElse(
-        sizing.batchSizeBytes(),
-        Math.max(
-            MINIMUM_BATCH_BYTES,
-            Math.min(maximumBytes, totalBytes / sizing.slotCount() / batchCountPerSlot + 1)));
-  }
-
-  private StagedResult getResult(Correction upsert) {
-    if (result == null) {
-      List<Types.NestedField> keys =
-          upsert.keys().stream()
-              .map(key -> job.getSpec().schema().asStruct().field(key.name()))
-              .toList();
-      List<ResultFile> files =
-          IntStream.range(0, upsert.firstStage())
-              .filter(index -> job.getPlan().stages().get(index).isPublished())
-              .mapToObj(
-                  index ->
-                      readFragments(
-                          index,
-                          fragment ->
-                              fragment.files().stream()
-                                  .map(file -> describeFile(file, keys))
-                                  .toList()))
-              .flatMap(List::stream)
-              .toList();
-      List<List<ColumnBounds>> ranges = mergeKeyBounds(files);
-      result =
-          new StagedResult(
-              files.stream().map(ResultFile::file).toList(),
-              files.stream().mapToLong(ResultFile::rowCount).sum(),
-              upsert.files().stream()
-                  .filter(
-                      base -> {
-                        List<ColumnBounds> bounds =
-                            IntStream.range(0, keys.size())
-                                .mapToObj(
-                                    index ->
-                                        ColumnBounds.decode(
-                                            keys.get(index).type(),
-                                            base.bounds().get(index).lower(),
-                                            base.bounds().get(index).upper()))
-                                .toList();
-                        return ranges.stream()
-                            .anyMatch(range -> ColumnBounds.mayOverlap(range, bounds));
-                      })
-                  .toList());
-    }
-    return result;
-  }
-
-  private static ResultFile describeFile(StagedFile file, List<Types.NestedField> keys) {
-    return new ResultFile(
-        new InputFile(file.location(), file.sizeBytes(), null),
-        file.metrics().rowCount(),
-        keys.stream()
+  /** Equality deletes stay separate from a vector, and a removed file needs only its row count. */
+  private List<BatchDescription> divideRemovals(SearchRecord search, boolean writesVectors) {
+    return FileDivider.divideRemovals(
+        listMatchedFiles(search, delete -> writesVectors && delete.equality() == null).stream()
             .map(
-                key ->
-                    file.metrics().columns().stream()
-                        .filter(column -> column.fieldId() == key.fieldId())
-                        .findFirst()
-                        .map(
-                            column ->
-                                ColumnBounds.decode(
-                                    key.type(), column.lowerBound(), column.upperBound()))
-                        .orElseGet(() -> new ColumnBounds(key.type(), null, null)))
+                file ->
+                    new InputFile(file.location(), 0, null)
+                        .withDeletes(file.deletes())
+                        .withRowCount(file.rowCount()))
+            .toList(),
+        writesVectors);
+  }
+
+  /** Omits the files whose vectors, which are disjoint, show that no row remains. */
+  private List<BatchDescription> divideRewrite(SearchRecord search) {
+    return divider.divideRewrite(
+        listMatchedFiles(search, delete -> true).stream()
+            .filter(
+                file ->
+                    file.listDeletes().stream()
+                            .filter(delete -> delete.vectorRange() != null)
+                            .mapToLong(InputDelete::rowCount)
+                            .sum()
+                        != requireNonNull(file.rowCount()))
             .toList());
   }
 
-  /** Merges the bounds of adjacent files, which limits the comparisons for each base file. */
-  private static List<List<ColumnBounds>> mergeKeyBounds(List<ResultFile> files) {
-    int groupSize = files.size() / 256 + 1;
-    List<List<ColumnBounds>> ranges = new ArrayList<>();
-    for (int index = 0; index < files.size(); index++) {
-      List<ColumnBounds> bounds = files.get(index).keyBounds();
-      if (index % groupSize == 0) {
-        ranges.add(new ArrayList<>(bounds));
-      }
-      List<ColumnBounds> range = ranges.get(ranges.size() - 1);
-      for (int keyIndex = 0; keyIndex < bounds.size(); keyIndex++) {
-        range.set(keyIndex, range.get(keyIndex).mergeBounds(bounds.get(keyIndex)));
-      }
-    }
-    return ranges;
+  /**
+   * Returns the files that have a matching row. Their deletes are the earlier ones that {@code
+   * isKept} accepts, and then the vector of those rows.
+   */
+  private List<InputFile> listMatchedFiles(SearchRecord search, Predicate<InputDelete> isKept) {
+    // The collector refuses a file that two batches have named.
+    Map<String, DeletionVector> vectors =
+        readFragments(
+                search.getStageIndex(Step.FIND_ROWS),
+                fragment ->
+                    Json.decodeTree(
+                            requireNonNull(fragment.producer()),
+                            PositionSink.Positions.class,
+                            "of batch " + fragment.batchIndex())
+                        .vectorsByFileId()
+                        .entrySet())
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    List<InputFile> files =
+        search.files().stream()
+            .filter(base -> vectors.containsKey(base.getId()))
+            .map(base -> base.addVector(isKept, requireNonNull(vectors.get(base.getId()))))
+            .toList();
+    PlanDefects.requireValid(
+        files.size() == vectors.size(), "coverage", "positions name a file that the plan lacks");
+    return files;
   }
 
   /** Reads every record of a stage by key, and keeps only what {@code extractValues} returns. */
-  private <T> List<T> readFragments(int stageIndex, Function<Fragment, List<T>> extractValues) {
+  private <T> List<T> readFragments(
+      int stageIndex, Function<Fragment, Collection<T>> extractValues) {
+    Job job = stages.getJob();
     int firstIndex = job.getPlan().stages().get(stageIndex).firstBatchIndex();
     return job
         .getTable()
@@ -378,7 +255,7 @@ public final class CorrectionResolver {
                                     batchIndex,
                                     job.getId()))))
         .stream()
-        .flatMap(List::stream)
+        .flatMap(Collection::stream)
         .toList();
   }
 }

@@ -25,12 +25,7 @@ final class RowLineage {
   private static final String FILE_SEQUENCE_NUMBER = "stagewrite_lineage_3";
 
   private static final List<String> INPUT_COLUMNS =
-      List.of(
-          STORED_ROW_ID,
-          STORED_SEQUENCE_NUMBER,
-          FIRST_ROW_ID,
-          FILE_SEQUENCE_NUMBER,
-          PinnedInput.ROW_INDEX_COLUMN);
+      List.of(STORED_ROW_ID, STORED_SEQUENCE_NUMBER, FIRST_ROW_ID, FILE_SEQUENCE_NUMBER);
 
   private RowLineage() {}
 
@@ -77,13 +72,6 @@ final class RowLineage {
                 FILE_SEQUENCE_NUMBER,
                 LAST_UPDATED_SEQUENCE_NUMBER.name())
         : "";
-  }
-
-  /** Returns a select list of the table's columns in {@code base}, and of their lineage. */
-  static String formatAllColumns(PinnedInput base) {
-    return isInInput(base)
-        ? "* EXCLUDE (" + String.join(", ", INPUT_COLUMNS) + ")" + formatSelectItems(base)
-        : "*";
   }
 
   static boolean isInInput(PinnedInput base) {

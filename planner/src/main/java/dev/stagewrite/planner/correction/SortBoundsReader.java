@@ -63,7 +63,7 @@ final class SortBoundsReader implements AutoCloseable {
                   base ->
                       new BaseFile(
                           base.file(),
-                          base.idHash(),
+                          base.originalPath(),
                           base.rowCount(),
                           List.of(readFileBounds(base.file())))));
     } catch (StagewriteException e) {
@@ -97,7 +97,7 @@ final class SortBoundsReader implements AutoCloseable {
     List<Types.NestedField> ancestors = TypeUtil.ancestorFields(schema, fieldId);
     Types.NestedField column =
         ancestors.isEmpty() ? schema.findField(fieldId) : ancestors.get(ancestors.size() - 1);
-    String value = CorrectionPlanner.formatFieldPath(schema, fieldId);
+    String value = FileStages.formatFieldPath(schema, fieldId);
     String hexFormat =
         getType().typeId() == Type.TypeID.UUID
             ? "replace(%s(%s)::VARCHAR, '-', '')"

@@ -1,11 +1,12 @@
 package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.plan.QueryPlan;
-import dev.stagewrite.planner.correction.CorrectionPlanner;
+import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.planner.correction.RowChangePlanner;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Tells the files of a job's result from those of other jobs, and from the rows that it kept. */
@@ -14,7 +15,7 @@ final class ResultFiles {
 
   /** Returns false if the job adds no rows; its checks then see the whole version as {@code t}. */
   static boolean hasResult(Job job) {
-    return job.getPlan().mode() != WriteMode.DELETE && job.getPlan().mode() != WriteMode.COMPACT;
+    return job.getPlan().mode().addsRows();
   }
 
   static Predicate<Location> createFilter(Job job) {
@@ -25,12 +26,13 @@ final class ResultFiles {
     if (!job.getPlan().mode().isRewrite()) {
       return isJobFile;
     }
-    long queryStageCount =
-        QueryPlan.of(job).stages().stream().takeWhile(CorrectionPlanner::isQueryStage).count();
+    List<StagePlan> stages = QueryPlan.of(job).stages();
     // A file's name starts with the index of its batch.
     return file ->
         isJobFile.test(file)
-            && job.getPlan().getStageIndex(Integer.parseInt(file.getName().split("-", 2)[0]))
-                < queryStageCount;
+            && RowChangePlanner.isResultStage(
+                stages.get(
+                    job.getPlan()
+                        .getStageIndex(Integer.parseInt(file.getName().split("-", 2)[0]))));
   }
 }
