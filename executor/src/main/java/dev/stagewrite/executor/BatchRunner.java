@@ -13,7 +13,9 @@ import dev.stagewrite.engine.MemoryPool;
 import dev.stagewrite.engine.ScratchSpace;
 import dev.stagewrite.exchange.ExchangeLostException;
 import dev.stagewrite.exchange.ExchangeWriter;
+import dev.stagewrite.input.fetch.InputFetcher;
 import dev.stagewrite.plan.JobStages;
+import dev.stagewrite.plan.PositionSink;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.RemovalSink;
 import dev.stagewrite.plan.StagePlan;
@@ -39,6 +41,7 @@ public final class BatchRunner implements AutoCloseable {
   private final EnginePool engines;
   private final MemoryPool memoryPool;
   private final SourceFetcher fetcher;
+  private final Path scratchRoot;
   private final ScratchSpace scratchSpace;
   private final ReductionTracker reductions;
 
@@ -101,7 +104,8 @@ public final class BatchRunner implements AutoCloseable {
     this.memoryPool = memoryPool;
     this.diskReservation = new DiskReservation(job.getTable().getEnvironment());
     this.reductions = new ReductionTracker(plan.sizing().slotCount());
-    this.scratchSpace = ScratchSpace.open(settings.scratchRoot());
+    this.scratchRoot = settings.scratchRoot();
+    this.scratchSpace = ScratchSpace.open(scratchRoot);
     this.fetcher =
         new SourceFetcher(
             stages, engines, settings.scratchRoot(), memoryPool.getEncoderHeapBytes() / 3);
@@ -223,8 +227,16 @@ public final class BatchRunner implements AutoCloseable {
 
   private BatchSink createSink(BatchTask task, Runnable checkCancellation) {
     StagePlan stage = task.getStage();
-    if (stage.sink() instanceof RemovalSink removal) {
-      return new RemovalOutput(job.startAttempt(task.batchIndex()), task, removal);
+    if (stage.sink() instanceof RemovalSink) {
+      return new RemovalOutput(
+          job.startAttempt(task.batchIndex()),
+          task,
+          plan,
+          new InputFetcher(job.getTable().getEnvironment(), scratchRoot)
+              .withCancellationCheck(checkCancellation));
+    }
+    if (stage.sink() instanceof PositionSink) {
+      return new PositionOutput(job.startAttempt(task.batchIndex()), stage);
     }
     return stage.sink() instanceof TableSink
         ? new TableOutput(

@@ -108,8 +108,13 @@ public record StagePlan(
         hints);
   }
 
-  /** Returns the same stage with another reproducibility. */
-  public StagePlan withReproducibility(Reproducibility value) {
+  /**
+   * Returns the stage for a consumer that reads it SPLIT. Each batch of that may read a part of a
+   * producer's rows, so a replay must not replace them in another order.
+   */
+  public StagePlan prepareForSplitReads() {
+    Reproducibility value =
+        reproducibility == Reproducibility.SAME_ROWS ? Reproducibility.NONE : reproducibility;
     return new StagePlan(
         kind,
         sql,

@@ -42,6 +42,15 @@ record FileLayout(
     this(spec, sortOrder, targetFileSizeBytes, Set.of());
   }
 
+  /** Returns the layout of a result that goes to no file, whose stages stay as they are. */
+  static FileLayout createAbsent() {
+    return new FileLayout(PartitionSpec.unpartitioned(), SortOrder.unsorted(), 0);
+  }
+
+  boolean isAbsent() {
+    return targetFileSizeBytes == 0;
+  }
+
   /** Returns this layout for a result with {@code columns}. */
   FileLayout withResultColumns(List<Column> columns) {
     Set<Integer> fieldIds = new HashSet<>();

@@ -103,6 +103,7 @@ final class LayoutPlanner {
                     source.mode() == ReadMode.WHOLE
                         || (lastBatches.size() <= 1 && !(source instanceof ExchangeSource)));
     if (!isAdaptive
+        || layout.isAbsent()
         || (isSingle
             && (partitionKeys.isEmpty()
                 || !sortKeys.isEmpty()

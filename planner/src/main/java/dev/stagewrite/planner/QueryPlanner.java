@@ -25,6 +25,7 @@ import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.adaptive.StageGraph;
 import dev.stagewrite.planner.correction.BaseVersion;
+import dev.stagewrite.planner.correction.ChangeQuery;
 import dev.stagewrite.planner.correction.CorrectionPlanner;
 import dev.stagewrite.planner.estimate.InputSampler;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -41,6 +42,7 @@ import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.guard.TruncatingCasts;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.statement.RowChange;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +137,7 @@ public final class QueryPlanner {
     Session session = new Session(request.timeZone(), environment.clock().millis());
     Set<String> viewNames = new HashSet<>(request.inputs().keySet());
     if (request.mode().isRewrite()) {
-      viewNames.add(BaseVersion.INPUT_NAME);
+      viewNames.addAll(List.of(BaseVersion.INPUT_NAME, RowChange.TARGET_NAME));
     }
     return engineCache.useEngine(
         session,
@@ -177,7 +179,12 @@ public final class QueryPlanner {
       InputLocator locator,
       Engine engine,
       Map<String, InputSource> otherSources) {
-    SelectStatement original = SelectStatement.parse(engine, request.sql());
+    ChangeQuery change =
+        request.mode() == WriteMode.MERGE
+            ? new ChangeQuery(engine, request.sql(), head.orElseThrow().metadata().schema())
+            : null;
+    SelectStatement original =
+        change == null ? SelectStatement.parse(engine, request.sql()) : change.parseOutline();
 
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
     TableIdentity identity = new TableIdentity(Table.at(environment, request.table()), head);
@@ -198,7 +205,14 @@ public final class QueryPlanner {
                 inputs,
                 otherSources,
                 others ->
-                    planSources(request, identity, session, engine, original, inputs, others)));
+                    planSources(
+                        request,
+                        identity,
+                        session,
+                        engine,
+                        change == null ? original : change.lowerStatement(inputs, others),
+                        inputs,
+                        others)));
   }
 
   /** Plans the request over its opened inputs, {@code sources}, which it modifies. */
@@ -317,7 +331,12 @@ public final class QueryPlanner {
     PlannerSettings settings =
         new PlannerSettings(
             createSizing(request), singleBatchLimitBytes, isAdaptive, request.splitInput(), null);
-    PlannedGraph graph = new GraphPlanner(context, settings, query).planGraph(layout);
+    GraphPlanner planner = new GraphPlanner(context, settings, query);
+    PlannedGraph graph =
+        request.mode() == WriteMode.MERGE
+            ? new ChangeWriterPlanner(context, settings.sizing(), layout)
+                .planWriter(planner.planGraph(FileLayout.createAbsent()))
+            : planner.planGraph(layout);
 
     QueryPlan plan =
         new QueryPlan(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -13,17 +14,22 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.plan.ExchangeColumn;
+import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.TableSink;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.planner.source.IcebergSource;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.SelectStatement;
+import dev.stagewrite.sql.statement.RowChange;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Turns a request whose mode {@link WriteMode#isRewrite} into a row change or a compaction. */
 public record CorrectionPlanner(
@@ -75,6 +81,9 @@ public record CorrectionPlanner(
     }
     TableHead base = head.orElseThrow(table::describeAbsence);
     List<Column> columns = BaseVersion.listColumns(table, base);
+    if (mode == WriteMode.MERGE) {
+      return defineStatement(base);
+    }
     if (mode == WriteMode.COMPACT) {
       return new CompactionPlanner(table, base, request, sqlPlanner)
           .defineJob(request.where() == null ? List.of() : planCondition(columns).filters());
@@ -86,6 +95,59 @@ public record CorrectionPlanner(
         mode,
         sqlPlanner.planCopy(request, base, PinnedInput.ofParquet(BASE, columns, List.of())),
         condition);
+  }
+
+  /**
+   * Defines UPDATE, DELETE or MERGE. Any other scan of the target counts as a read of the table.
+   */
+  private JobDefinition defineStatement(TableHead head) {
+    BaseVersion base = new BaseVersion(table, head);
+    BaseSource source =
+        new BaseSource(
+            base.getSource(),
+            base.selectFiles(
+                List.of(), Rewrite.ofKeys(List.of()), List.of(), head.metadata().schema()));
+    InputSource target =
+        new IcebergSource(
+            table.getEnvironment(),
+            RowChange.TARGET_NAME,
+            table.getLocation(),
+            head.metadata(),
+            head.metadata().currentSnapshot());
+    JobDefinition query =
+        sqlPlanner.defineJob(
+            request, Optional.of(head), Map.of(BASE, source, RowChange.TARGET_NAME, target));
+    QueryPlan plan = QueryPlan.parsePlan(query.producer());
+    // The plan's own filters can also rest on the key bounds of this version.
+    List<InputFilter> filters =
+        BaseVersion.listScans(plan).stream().allMatch(scan -> scan.filters().isEmpty())
+            ? List.of()
+            : source.selectTableFilters(
+                deriveFilters(
+                    plan.sql(),
+                    plan.inputs().stream()
+                        .map(
+                            input ->
+                                PinnedInput.ofParquet(input.name(), input.columns(), List.of()))
+                        .toList()));
+    return RowChangePlanner.defineJob(
+        table,
+        Optional.of(head),
+        WriteMode.valueOf(ChangeQuery.parseStatement(engine, request.sql()).kind().name()),
+        query,
+        new RowSelector.Positions(findChangeStage(plan), source.selectFiles(filters), filters));
+  }
+
+  private static int findChangeStage(QueryPlan plan) {
+    return IntStream.range(0, plan.stages().size())
+        .filter(
+            index ->
+                plan.stages().get(index).sink() instanceof ExchangeSink sink
+                    && sink.columns().stream()
+                        .map(ExchangeColumn::name)
+                        .anyMatch(ChangeColumns.IS_WRITTEN::equals))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Defines an overwrite with a condition, which every row of its result must satisfy. */

@@ -14,7 +14,6 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.RemovalSink;
-import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.TableSink;
 import dev.stagewrite.planner.correction.SearchRecord.Step;
@@ -126,7 +125,9 @@ public final class RowChangePlanner {
     }
     if (sourceStage != null) {
       searchDependencies.add(builder.getLastStage(sourceStage));
-      requireStableOrder(sourceStage);
+      builder
+          .getPlans()
+          .set(sourceStage, builder.getPlans().get(sourceStage).prepareForSplitReads());
     }
     Map<Step, StagePlan> plans = search.getPlans();
     plans.values().forEach(plan -> addStage(plan, searchDependencies, selection));
@@ -155,14 +156,6 @@ public final class RowChangePlanner {
                 rewrite.keyFieldIds(),
                 selection.files())
             .toAttachment());
-  }
-
-  /** Batches that each read a part of a producer's rows need the same order after its replay. */
-  private void requireStableOrder(int stageIndex) {
-    StagePlan stage = builder.getPlans().get(stageIndex);
-    if (stage.reproducibility() == Reproducibility.SAME_ROWS) {
-      builder.getPlans().set(stageIndex, stage.withReproducibility(Reproducibility.NONE));
-    }
   }
 
   private void addStage(

@@ -62,11 +62,9 @@ final class RowLineage {
   /** Returns the items that follow a select list over {@code base}; none if it has no lineage. */
   static String formatSelectItems(PinnedInput base) {
     return isInInput(base)
-        ? ", coalesce(%s, %s + %s) AS %s, coalesce(%s, %s) AS %s"
+        ? ", %s AS %s, coalesce(%s, %s) AS %s"
             .formatted(
-                STORED_ROW_ID,
-                FIRST_ROW_ID,
-                PinnedInput.ROW_INDEX_COLUMN,
+                formatRowId(""),
                 ROW_ID.name(),
                 STORED_SEQUENCE_NUMBER,
                 FILE_SEQUENCE_NUMBER,
@@ -74,7 +72,19 @@ final class RowLineage {
         : "";
   }
 
+  /**
+   * Returns the id of a row of the base version, whose columns have the prefix {@code qualifier}.
+   */
+  static String formatRowId(String qualifier) {
+    return "coalesce(%1$s%2$s, %1$s%3$s + %1$s%4$s)"
+        .formatted(qualifier, STORED_ROW_ID, FIRST_ROW_ID, PinnedInput.ROW_INDEX_COLUMN);
+  }
+
   static boolean isInInput(PinnedInput base) {
-    return base.listColumnNames().contains(STORED_ROW_ID);
+    return isInColumns(base.columns());
+  }
+
+  static boolean isInColumns(List<Column> columns) {
+    return columns.stream().map(Column::name).anyMatch(STORED_ROW_ID::equals);
   }
 }

@@ -63,7 +63,7 @@ final class QueryRerun {
 
   static Result rerunQuery(Job job, List<Column> columns) {
     WriteMode mode = job.getPlan().mode();
-    if (mode == WriteMode.DELETE || mode == WriteMode.COMPACT) {
+    if (!mode.addsRows() || mode == WriteMode.UPDATE || mode == WriteMode.MERGE) {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' has mode %s, and no query to run again", job.getId(), mode.getOptionValue());
     }

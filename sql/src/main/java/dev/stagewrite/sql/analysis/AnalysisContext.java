@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AnalysisContext {
   /** A query with one of these errors is invalid, and fails again when it is bound to run. */
-  private static final Set<String> BINDING_ERROR_TYPES =
+  static final Set<String> BINDING_ERROR_TYPES =
       Set.of("binder", "catalog", "parser", "permission");
 
   private final Engine engine;

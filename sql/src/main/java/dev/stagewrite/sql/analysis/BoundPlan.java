@@ -29,19 +29,25 @@ public final class BoundPlan {
 
   /** Returns the unoptimized plan of {@code sql}, whose tables must exist in {@code engine}. */
   public static BoundPlan bindSql(Engine engine, String sql) {
-    return serializePlan(engine, sql, false);
+    return new BoundPlan(serializePlan(engine, sql, false));
   }
 
   /** Returns the plan of {@code sql} after the current optimizers of {@code engine}. */
   public static BoundPlan optimizeSql(Engine engine, String sql) {
-    return serializePlan(engine, sql, true);
+    return new BoundPlan(serializePlan(engine, sql, true));
   }
 
-  private static BoundPlan serializePlan(Engine engine, String sql, boolean isOptimized) {
+  /** Returns the error for which a statement of any kind does not bind, if it has one. */
+  public static Optional<SqlError> findBindingError(Engine engine, String sql) {
+    return SqlError.find(serializePlan(engine, sql, false))
+        .filter(found -> AnalysisContext.BINDING_ERROR_TYPES.contains(found.type()));
+  }
+
+  private static JsonNode serializePlan(Engine engine, String sql, boolean isOptimized) {
     String call =
         "SELECT json_serialize_plan(%s, skip_null := true, skip_empty := true, optimize := %s)::VARCHAR"
             .formatted(Sql.quoteLiteral(sql), isOptimized);
-    return new BoundPlan(JsonObject.parseText(engine.query(call, row -> row.getString(1)).get(0)));
+    return JsonObject.parseText(engine.query(call, row -> row.getString(1)).get(0));
   }
 
   public boolean isValid() {
