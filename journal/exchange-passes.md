@@ -30,7 +30,8 @@ With 128 partitions in place of 512, producers took 9.0, 8.9 and 9.2 CPU s again
 ## More memory
 
 After running out of memory, a batch first takes more passes, and then other slots' memory. Waiting for all of it would be safe, but would let one endless query stop every other job on the
-worker. So a batch holds half of the slots and borrows the idle ones. A worker can then exceed its engines' memory by up to half, if new batches fill those slots.
+worker. A batch therefore first held half of the slots and borrowed the idle ones, so a worker could exceed its engines' memory by half when new batches filled those slots.
+Now it holds all that it uses, and the pool has one spare share in which other jobs continue. That costs each of 8 slots 11% of its memory, and each of 2 a third.
 For the same reason, a stage of one batch uses idle cores without holding them.
 
 ## Tried again

@@ -26,3 +26,20 @@ The timeline drops every second sample when it is full, so it stays even over ti
 This compares with descriptions of their pages; I did not run them. All three show a query's stages and their progress, and
 Spark also has a timeline. They list every task. Ours has only a sample, and no operator-level figures, memory use or values of
 hot keys. It names the bottleneck in a sentence, and needs no history server after a restart.
+
+## Across a failover
+
+A failover in the last stage of a 308 GB job left its profile with no measurement of the earlier five.
+
+| Option | Verdict |
+|---|---|
+| Times in the fragment records | Exact, but a successor would read 250,000 records, and lost attempts have none. |
+| In the lease | It is written twice a second for all jobs. |
+| The job's profile, written while it runs | A late write could replace the final profile. |
+| A record for each stage and generation, every 5 s | Chosen. A restarted stage starts empty without further code, and cleanup already deletes the prefix. |
+
+## Progress
+
+The same job showed "0 rows, 0.0 MB/s" and no ETA for 100 of its 140 s, because only published rows counted and later stages had no batch count.
+Progress now counts the bytes that batches read. A stage that has not started has the planner's estimate, corrected by the ratio of output to input that its
+dependencies have measured. The ETA assumes that later stages read at the rate of the last minute.

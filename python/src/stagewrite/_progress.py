@@ -17,7 +17,8 @@ class ProgressReporter:
     def __init__(self, job_id: str, show_progress: bool | None) -> None:
         self._bar = tqdm(
             desc=job_id,
-            unit="batch",
+            unit="B",
+            unit_scale=True,
             disable=None if show_progress is None else not show_progress,
         )
         self._logged_warnings: set[str] = set()
@@ -33,9 +34,10 @@ class ProgressReporter:
                 _LOGGER.warning("%s %s", prefix, warning)
         status = f"{progress.phase}, {progress.row_count:,} rows"
         if not self._bar.disable:
-            # The total grows as stages are decided, and both fall after a restart.
-            self._bar.total = progress.batch_count
-            self._bar.n = progress.staged_batch_count
+            # The total is an estimate, and both fall after a restart.
+            stages = progress.stages
+            self._bar.total = sum(stage.expected_input_bytes for stage in stages)
+            self._bar.n = sum(stage.staged_input_bytes for stage in stages)
             self._bar.set_postfix_str(status)
         elif (
             progress.phase != self._logged_phase

@@ -57,6 +57,8 @@ class StageProgress(_Response):
     status: str
     batch_count: int | None = None
     staged_batch_count: int
+    expected_input_bytes: int = 0
+    staged_input_bytes: int = 0
 
 
 class JobProgress(_Response):
@@ -136,6 +138,10 @@ class StageProfile(StageProgress):
     output_size_bytes: int
     spilled_bytes: int
     retry_count: int
+    retry_counts_by_cause: dict[str, int] = {}
+    lost_attempt_count: int = 0
+    repeated_millis: int = 0
+    batch_counts_by_reader: dict[str, int] = {}
     batch_times: BatchTimes
     slowest_batches: list[BatchProfile]
 

@@ -1,13 +1,14 @@
 package dev.stagewrite.engine;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 
 /** How a process divides the machine's memory and its heap among their users. */
 public final class MemoryBudget {
-  /** The memory size of the machine, or the limit of the container. */
-  public static final long MACHINE_BYTES =
-      ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+  /** The value of {@code -XX:MaxRAM}, or else the memory of the container or the machine. */
+  public static final long MACHINE_BYTES = readMachineBytes();
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -29,4 +30,14 @@ public final class MemoryBudget {
   public static final long FOOTER_HEAP_BYTES = HEAP_BYTES / 80;
 
   private MemoryBudget() {}
+
+  private static long readMachineBytes() {
+    VMOption option =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxRAM");
+    return option.getOrigin() == VMOption.Origin.VM_CREATION
+            || option.getOrigin() == VMOption.Origin.ENVIRON_VAR
+        ? Long.parseLong(option.getValue())
+        : ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getTotalMemorySize();
+  }
 }

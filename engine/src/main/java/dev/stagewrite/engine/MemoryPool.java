@@ -6,9 +6,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The engine memory of one process, in equal shares for its slots. A batch computes in one share.
- * After it ran out of memory it can reserve more, but never so much that other jobs lose all slots.
- * Thread-safe.
+ * The engine memory of one process, in equal shares, which the reservations never exceed. A batch
+ * computes in one share. After it ran out of memory it can reserve those of all slots, but never
+ * the spare one, in which other jobs keep running. Thread-safe.
  */
 public final class MemoryPool {
   private static final long POLL_INTERVAL_MILLIS = 50;
@@ -16,7 +16,7 @@ public final class MemoryPool {
   private final int slotCount;
   private final Semaphore freeShares;
 
-  /** Only one batch at a time counts on the shares that are free. */
+  /** Two batches that each wait for several shares could block each other. */
   private final Semaphore largeReservations = new Semaphore(1, true);
 
   /** Memory that a batch may use until it closes the reservation. */
@@ -27,13 +27,14 @@ public final class MemoryPool {
 
     private Reservation(int heldCount, boolean isLarge) {
       this.heldCount = heldCount;
-      this.idleCount = freeShares.availablePermits();
+      this.idleCount =
+          Math.max(0, freeShares.availablePermits() - (countShares(slotCount) - slotCount));
       this.isLarge = isLarge;
     }
 
     /** Returns the memory limit, as a multiple of a slot's. */
     public int getShareCount() {
-      return isLarge ? heldCount + idleCount : heldCount;
+      return heldCount;
     }
 
     /** Returns the number of slots in which no other batch was computing. */
@@ -53,7 +54,12 @@ public final class MemoryPool {
   /** Creates the pool of a process that computes {@code slotCount} batches at once. */
   public MemoryPool(int slotCount) {
     this.slotCount = slotCount;
-    this.freeShares = new Semaphore(slotCount, true);
+    this.freeShares = new Semaphore(countShares(slotCount), true);
+  }
+
+  /** Returns one share for each slot, and a spare one unless no batch can run beside another. */
+  public static int countShares(int slotCount) {
+    return slotCount > 1 ? slotCount + 1 : 1;
   }
 
   /** Waits for one share. {@code checkCancellation} runs meanwhile and may throw. */
@@ -62,10 +68,7 @@ public final class MemoryPool {
     return new Reservation(1, false);
   }
 
-  /**
-   * Waits for half of all shares. The batch may also use those that are free at that moment, which
-   * later batches do not wait for.
-   */
+  /** Waits for the shares of half of the slots, and also takes those that are free. */
   public Reservation reserveMaximum(Runnable checkCancellation) {
     int heldCount = (slotCount + 1) / 2;
     acquirePermits(largeReservations, 1, checkCancellation);
@@ -74,6 +77,9 @@ public final class MemoryPool {
     } catch (RuntimeException e) {
       largeReservations.release();
       throw e;
+    }
+    while (heldCount < slotCount && freeShares.tryAcquire()) {
+      heldCount++;
     }
     return new Reservation(heldCount, true);
   }

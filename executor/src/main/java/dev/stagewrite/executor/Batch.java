@@ -9,6 +9,7 @@ import dev.stagewrite.input.fetch.FetchedInput;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StageSource;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -89,6 +90,14 @@ public final class Batch implements RunnableBatch {
   /** Returns what read the batch's largest SPLIT scan in the compute phase. */
   public synchronized ScanReader getScanReader() {
     return computation.getScanReader();
+  }
+
+  @Override
+  public Optional<ScanReader> findScanReader() {
+    return task.getStage().sources().stream()
+        .filter(source -> source instanceof ScanSource && source.mode() == ReadMode.SPLIT)
+        .findAny()
+        .map(source -> getScanReader());
   }
 
   /** Names the batch's input, for error messages. */

@@ -40,4 +40,9 @@ public interface RunnableBatch extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Returns what read the batch's SPLIT scan in the compute phase; empty without such a scan. */
+  default Optional<ScanReader> findScanReader() {
+    return Optional.empty();
+  }
 }

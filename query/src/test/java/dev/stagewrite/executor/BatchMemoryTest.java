@@ -1,6 +1,7 @@
 package dev.stagewrite.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
@@ -133,6 +134,22 @@ class BatchMemoryTest {
     fixture.assertExpectedRows();
     assertThat(fullDiskCount).hasValue(1);
     assertThat(disk.hasReservedSpace()).isTrue();
+  }
+
+  @Test
+  void reservationsLeaveOneShareAndNeverExceedThePool() {
+    MemoryPool pool = new MemoryPool(4);
+    Runnable failOnWait =
+        () -> {
+          throw new IllegalStateException("The reservation waits");
+        };
+    try (MemoryPool.Reservation large = pool.reserveMaximum(failOnWait);
+        MemoryPool.Reservation spare = pool.reserveShare(failOnWait)) {
+      assertThat(large.getShareCount() + spare.getShareCount())
+          .isEqualTo(MemoryPool.countShares(4));
+      assertThatThrownBy(() -> pool.reserveShare(failOnWait)).hasMessageContaining("waits");
+    }
+    assertThat(pool.reserveMaximum(failOnWait).getShareCount()).isEqualTo(4);
   }
 
   @Test

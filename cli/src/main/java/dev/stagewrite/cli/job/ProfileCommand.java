@@ -56,10 +56,13 @@ public final class ProfileCommand implements Callable<Integer> {
       String output,
       String spill,
       String retries,
+      String lost,
+      String repeated,
       String fetch,
       String queue,
       String compute,
       String upload,
+      String reader,
       String description) {
     static StageRow of(StageProfile stage) {
       StageProfile.BatchTimes times = stage.batchTimes();
@@ -82,10 +85,13 @@ public final class ProfileCommand implements Callable<Integer> {
           prefix + ByteSizes.formatSize(stage.outputSizeBytes()),
           prefix + ByteSizes.formatSize(stage.spilledBytes()),
           prefix + stage.retryCount(),
+          prefix + stage.lostAttemptCount(),
+          prefix + stage.repeatedMillis() / 1e3 + " s",
           toPercent.apply(times.fetchMillis()),
           toPercent.apply(times.waitMillis()),
           toPercent.apply(times.computeMillis()),
           toPercent.apply(times.uploadMillis()),
+          String.join("+", stage.batchCountsByReader().keySet()).toLowerCase(Locale.ROOT),
           stage.description());
     }
   }

@@ -2,6 +2,7 @@ package dev.stagewrite.cli.job;
 
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.StageProgress;
+import dev.stagewrite.core.ByteSizes;
 import java.io.PrintStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
   private static final int BAR_WIDTH = 12;
   private static final long LINE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** Covers several rounds of batches, and the pause between two stages. */
+  private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** Returns to the first column and erases the line. */
   private static final String ERASE_LINE = "\r\033[K";
@@ -34,7 +37,7 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
   private JobProgress.@Nullable Phase printedPhase;
   private long printedAtNanos;
 
-  private record Sample(long timeNanos, int stagedBatchCount, long sizeBytes) {}
+  private record Sample(long timeNanos, long stagedBytes, long expectedBytes) {}
 
   /** Creates a bar on {@code stream}, which takes control sequences if {@code isTerminal}. */
   public ProgressBar(PrintStream stream, boolean isTerminal, LongSupplier nanoClock) {
@@ -61,15 +64,24 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
     }
     long nowNanos = nanoClock.getAsLong();
     if (progress.batchCount() > 0) {
-      samples.add(new Sample(nowNanos, progress.stagedBatchCount(), progress.sizeBytes()));
+      samples.add(
+          new Sample(
+              nowNanos,
+              progress.stages().stream().mapToLong(StageProgress::stagedInputBytes).sum(),
+              progress.stages().stream().mapToLong(StageProgress::expectedInputBytes).sum()));
       while (samples.size() > 2 && nowNanos - samples.getFirst().timeNanos() > RATE_WINDOW_NANOS) {
         samples.remove();
       }
     }
     if (isTerminal) {
+      Sample last = samples.peekLast();
       int filledWidth =
           (int)
-              ((long) BAR_WIDTH * progress.stagedBatchCount() / Math.max(1, progress.batchCount()));
+              (last != null && last.expectedBytes() > 0
+                  ? BAR_WIDTH * last.stagedBytes() / last.expectedBytes()
+                  : (long) BAR_WIDTH
+                      * progress.stagedBatchCount()
+                      / Math.max(1, progress.batchCount()));
       // Line wrapping is off while the bar is written, because a wrapped line cannot be erased.
       stream.print(
           ERASE_LINE
@@ -111,26 +123,27 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
               + progress.stages().size()
               + " stages");
     }
-    line.add(progress.stagedBatchCount() + "/" + progress.batchCount() + " batches")
-        .add(progress.rowCount() + " rows");
+    line.add(progress.stagedBatchCount() + "/" + progress.batchCount() + " batches");
     Sample first = samples.getFirst();
     Sample last = samples.getLast();
-    double seconds = (last.timeNanos() - first.timeNanos()) / 1e9;
-    int stagedCount = last.stagedBatchCount() - first.stagedBatchCount();
-    boolean hasRate = seconds > 0 && stagedCount > 0;
-    if (hasRate) {
+    if (last.expectedBytes() > 0) {
       line.add(
-          String.format(
-              Locale.ROOT, "%.1f MB/s", (last.sizeBytes() - first.sizeBytes()) / 1e6 / seconds));
+          ByteSizes.formatSize(last.stagedBytes())
+              + " of "
+              + ByteSizes.formatSize(last.expectedBytes())
+              + " read");
+    }
+    line.add(progress.rowCount() + " rows");
+    double bytesPerSecond =
+        (double) (last.stagedBytes() - first.stagedBytes())
+            / ((double) Math.max(1, last.timeNanos() - first.timeNanos()) / 1e9);
+    if (bytesPerSecond > 0) {
+      line.add(String.format(Locale.ROOT, "%.1f MB/s", bytesPerSecond / 1e6));
     }
     line.add(progress.replayCount() + " replays");
-    if (hasRate
-        && progress.phase() == JobProgress.Phase.RUNNING
-        && progress.stages().stream().allMatch(stage -> stage.batchCount() != null)) {
+    if (bytesPerSecond > 0 && progress.phase() == JobProgress.Phase.RUNNING) {
       long remainingSeconds =
-          (long)
-              Math.ceil(
-                  (progress.batchCount() - progress.stagedBatchCount()) * seconds / stagedCount);
+          (long) Math.ceil((double) (last.expectedBytes() - last.stagedBytes()) / bytesPerSecond);
       line.add(
           String.format(Locale.ROOT, "ETA %d:%02d", remainingSeconds / 60, remainingSeconds % 60));
     }

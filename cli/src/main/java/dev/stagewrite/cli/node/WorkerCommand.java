@@ -50,8 +50,9 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--slots",
       paramLabel = "COUNT",
-      description = "Batches that compute at one time (default: the number of cores).")
-  private int slotCount = Runtime.getRuntime().availableProcessors();
+      description =
+          "Batches that compute at one time (default: one for each core and GB of memory).")
+  private int slotCount = WorkerSettings.getDefaultSlotCount();
 
   @Option(
       names = "--directory",
@@ -63,7 +64,7 @@ public final class WorkerCommand implements Callable<Integer> {
       names = "--slot-memory",
       paramLabel = "SIZE",
       description =
-          "Engine memory of one slot (default: half of the machine's, divided by the slots).")
+          "Engine memory of one slot (default: half of the machine's, divided by the slots plus one).")
   private @Nullable String slotMemory;
 
   @Option(

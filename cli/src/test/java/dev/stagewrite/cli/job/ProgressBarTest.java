@@ -40,7 +40,16 @@ class ProgressBarTest {
                 0,
                 null,
                 null,
-                List.of(),
+                List.of(
+                    new StageProgress(
+                        0,
+                        "scan",
+                        List.of(),
+                        StageProgress.Status.RUNNING,
+                        750,
+                        10 * second,
+                        187_500_000,
+                        2_500_000L * second)),
                 List.of(),
                 false));
       }
@@ -49,7 +58,7 @@ class ProgressBarTest {
   }
 
   @Test
-  void showsStagesAndNoEstimateWhileBatchesAreUndecided() {
+  void showsStagesAndEstimateWhileBatchesAreUndecided() {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     AtomicLong clock = new AtomicLong();
     try (ProgressBar bar =
@@ -62,8 +71,16 @@ class ProgressBarTest {
             List.of(
                 new StageProgress(0, "rates", List.of(), StageProgress.Status.FINISHED, 1, 1),
                 new StageProgress(
-                    1, "events", List.of(0), StageProgress.Status.RUNNING, 9, stagedCount - 1),
-                new StageProgress(2, "sum", List.of(1), StageProgress.Status.WAITING, null, 0));
+                    1,
+                    "events",
+                    List.of(0),
+                    StageProgress.Status.RUNNING,
+                    9,
+                    stagedCount - 1,
+                    90_000_000,
+                    10_000_000L * (stagedCount - 1)),
+                new StageProgress(
+                    2, "sum", List.of(1), StageProgress.Status.WAITING, null, 0, 50_000_000, 0));
         bar.accept(
             JobProgress.ofStaged(
                 new JobKey(Location.parse("s3://warehouse/table"), "job"),
@@ -75,15 +92,16 @@ class ProgressBarTest {
     }
 
     assertThat(output.toString(UTF_8))
-        .endsWith("running: 1/3 stages, 2/10 batches, 0 rows, 0.0 MB/s, 0 replays\n");
+        .endsWith(
+            "running: 1/3 stages, 2/10 batches, 10 MB of 140 MB read, 0 rows, 2.0 MB/s, 0 replays, ETA 1:05\n");
   }
 
   @Test
   void printsPlainLinesWithoutTerminal() {
     assertThat(renderSeconds(false).lines())
         .containsExactly(
-            "running: 0/750 batches, 0 rows, 0 replays",
-            "running: 50/750 batches, 5000 rows, 2.5 MB/s, 5 replays, ETA 1:10");
+            "running: 0/750 batches, 0 B of 188 MB read, 0 rows, 0 replays",
+            "running: 50/750 batches, 12.5 MB of 188 MB read, 5000 rows, 2.5 MB/s, 5 replays, ETA 1:10");
   }
 
   @Test

@@ -13,5 +13,7 @@ public enum ReplayCause {
   /** The running attempt is on a worker that computes slowly. */
   SLOW_WORKER,
   /** The exchange data of the staged batch was lost. */
-  RECOVERY
+  RECOVERY,
+  /** The previous attempt found some of its input lost, and fetched the rest. */
+  LOST_INPUT
 }

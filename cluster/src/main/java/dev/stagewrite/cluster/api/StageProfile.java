@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.ByteSizes;
 import java.util.List;
 import java.util.Locale;
@@ -11,10 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The measurements of one query stage. {@link StageProgress} describes the first components.
  *
- * @param measuredBatchCount the batches in the sums, which exclude those before a failover or
- *     restart; {@code rowCount} and {@code outputSizeBytes} of a published stage include them
+ * @param measuredBatchCount the batches in the sums, which exclude those of the last seconds before
+ *     a failover; {@code rowCount} and {@code outputSizeBytes} of a published stage include them
  * @param startMillis when the stage opened, counted from the start of the job's first stage
  * @param retryCount the attempts beyond the first of each batch
+ * @param retryCountsByCause the terms of {@code retryCount}; empty in profiles before release 0.4.0
+ * @param lostAttemptCount the attempts that were running when their worker was lost
+ * @param repeatedMillis the time of all attempts but the one that first staged each batch
+ * @param batchCountsByReader the measured batches by what decoded their scan; empty without a scan
  * @param slowestBatches the longest attempts, running ones included, slowest first
  */
 public record StageProfile(
@@ -32,6 +38,10 @@ public record StageProfile(
     long outputSizeBytes,
     long spilledBytes,
     int retryCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<ReplayCause, Integer> retryCountsByCause,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int lostAttemptCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long repeatedMillis,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> batchCountsByReader,
     BatchTimes batchTimes,
     List<BatchProfile> slowestBatches) {
   /**
@@ -47,7 +57,14 @@ public record StageProfile(
   /** Returns the components that {@link StageProgress} has. */
   public StageProgress toProgress() {
     return new StageProgress(
-        stageIndex, description, dependencies, status, batchCount, stagedBatchCount);
+        stageIndex,
+        description,
+        dependencies,
+        status,
+        batchCount,
+        stagedBatchCount,
+        inputSizeBytes,
+        inputSizeBytes);
   }
 
   /** Returns a copy with other output totals, and {@code change} applied to the slowest batches. */
@@ -68,6 +85,10 @@ public record StageProfile(
         outputSizeBytes,
         spilledBytes,
         retryCount,
+        retryCountsByCause,
+        lostAttemptCount,
+        repeatedMillis,
+        batchCountsByReader,
         batchTimes,
         slowestBatches.stream().map(change).toList());
   }

@@ -291,6 +291,17 @@ final class ManagedJob implements StageTracker.Owner {
     context.runAsync(started.committer::prepareCommit);
     scheduleChecks(() -> !isUsing(started), () -> checkJob(started));
     scheduleChecks(() -> !isUsing(started), started::releaseExchangeData);
+    context
+        .tasks()
+        .scheduleOnce(
+            StatisticsCheckpoints.INTERVAL,
+            () ->
+                context
+                    .tasks()
+                    .scheduleRepeatedly(
+                        StatisticsCheckpoints.INTERVAL,
+                        () -> !isUsing(started),
+                        started::saveStatistics));
     started.advanceStages();
   }
 
@@ -400,6 +411,7 @@ final class ManagedJob implements StageTracker.Owner {
                     result -> announceResult(current, result, commitStartNanos));
           } else {
             current.committer.checkVersion();
+            current.saveStatistics();
             if (!followStoredState(current)) {
               endJob(getProgress().withPhase(JobProgress.Phase.STAGED, null));
             }

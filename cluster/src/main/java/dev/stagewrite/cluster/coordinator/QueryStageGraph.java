@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.exchange.StageCopies;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.adaptive.StageResolver;
 import java.util.BitSet;
 import java.util.Optional;
@@ -45,6 +46,13 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   @Override
   public String describeStage(int stageIndex) {
     return plan.stages().get(stageIndex).description();
+  }
+
+  @Override
+  public ProgressEstimator.PlannedSizes getPlannedSizes(int stageIndex) {
+    StagePlan stage = plan.stages().get(stageIndex);
+    return new ProgressEstimator.PlannedSizes(
+        stage.estimatedInputBytes(), stage.estimatedOutputBytes());
   }
 
   @Override

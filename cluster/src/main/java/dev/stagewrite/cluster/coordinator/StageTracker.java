@@ -56,7 +56,7 @@ final class StageTracker implements JobListener {
   private final boolean isNew;
   private final long planningMillis;
 
-  /** The time that earlier trackers of this submission ran, with the failovers between them. */
+  /** The time since planning that the restored measurements do not cover, such as a failover. */
   private final long unmeasuredMillis;
 
   private final Owner owner;
@@ -64,6 +64,7 @@ final class StageTracker implements JobListener {
   private final JobSchedule schedule;
   private final ExchangeReleaser releaser;
   private final OutageRetries retries;
+  private final StatisticsCheckpoints checkpoints;
   private final Set<Integer> openedStages = ConcurrentHashMap.newKeySet();
   private final AtomicLong exchangeSizeBytes;
   private volatile long lastReportNanos;
@@ -92,7 +93,15 @@ final class StageTracker implements JobListener {
     long plannedAtMillis =
         Math.max(entry.submittedAtMillis(), job.getLoadedState().openedAtMillis());
     this.planningMillis = plannedAtMillis - entry.submittedAtMillis();
-    this.unmeasuredMillis = isNew ? 0 : context.environment().clock().millis() - plannedAtMillis;
+    this.checkpoints = new StatisticsCheckpoints(job);
+    JobStatistics.Snapshot restored =
+        isNew ? new JobStatistics.Snapshot(List.of(), List.of()) : checkpoints.readSnapshot();
+    this.unmeasuredMillis =
+        isNew
+            ? 0
+            : Math.max(
+                0,
+                context.environment().clock().millis() - plannedAtMillis - restored.getEndMillis());
     this.owner = owner;
     this.lastReportNanos = context.tasks().getNanos();
     this.graph = context.backend().loadGraph(job, context::countSlots);
@@ -109,6 +118,7 @@ final class StageTracker implements JobListener {
             failure -> owner.failJob(this, failure));
     this.exchangeSizeBytes = new AtomicLong(entry.exchangeSizeBytes());
     if (!isNew) {
+      context.scheduler().restoreStatistics(schedule, restored);
       graph.checkPlan();
       committer.recoverStartedRanges();
     }
@@ -314,7 +324,10 @@ final class StageTracker implements JobListener {
     return JobProgress.ofStaged(
             entry.key(),
             phase,
-            stages,
+            ProgressEstimator.addSizes(
+                stages,
+                IntStream.range(0, stages.size()).mapToObj(graph::getPlannedSizes).toList(),
+                context.scheduler().getSizes(schedule, stages.size())),
             committer.getStagedTotals(),
             context.scheduler().getReplayCounts(schedule))
         .withWarnings(
@@ -342,6 +355,14 @@ final class StageTracker implements JobListener {
         status,
         batchCount.isPresent() ? batchCount.getAsInt() : null,
         batchCount.orElse(0) - missingCount);
+  }
+
+  /** Stores the measurements for a successor, or for a later submission. */
+  void saveStatistics() {
+    checkpoints.writeSnapshot(
+        context
+            .scheduler()
+            .getStatistics(schedule, getProgress(JobProgress.Phase.RUNNING).stages()));
   }
 
   /** Takes the measurements now. The returned supplier may read the plan. */

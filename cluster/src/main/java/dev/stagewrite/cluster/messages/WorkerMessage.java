@@ -80,13 +80,25 @@ public record WorkerMessage(
    *
    * @param waitNanos the time that it waited for a slot or for upload capacity
    * @param spilledBytes what its engine wrote to disk for lack of memory
+   * @param scanReader what decoded its scan; null without one
    */
   public record Computed(
       long assignmentId,
       long inputSizeBytes,
       long computeNanos,
       long waitNanos,
-      long spilledBytes) {}
+      long spilledBytes,
+      @Nullable String scanReader) {
+    /** Creates the event of a batch without a scan. */
+    public Computed(
+        long assignmentId,
+        long inputSizeBytes,
+        long computeNanos,
+        long waitNanos,
+        long spilledBytes) {
+      this(assignmentId, inputSizeBytes, computeNanos, waitNanos, spilledBytes, null);
+    }
+  }
 
   /**
    * The end of an attempt. If {@code fragment} and {@code failure} are both null, the worker gave

@@ -32,6 +32,9 @@ final class Delivery {
   /** Whether a predecessor assigned it, so that its times are no samples. */
   boolean isAdopted;
 
+  /** Whether it is the attempt that the statistics count for its batch. */
+  boolean isMeasured;
+
   /** Whether it duplicates a straggler. */
   boolean isSpeculative;
 

@@ -107,7 +107,7 @@ final class Dispatcher {
                   && job.canRunOn(index, worker)) {
                 deliverAssignment(
                     job,
-                    job.createRepeatedAssignment(index, ReplayCause.REDELIVERY),
+                    job.createRepeatedAssignment(index, ReplayCause.LOST_INPUT),
                     worker,
                     nowNanos);
               }
@@ -232,6 +232,9 @@ final class Dispatcher {
   /** Forgets a delivery, and queues its batch if that is still needed. */
   void removeDelivery(Delivery delivery, long nowNanos) {
     delivery.worker.deliveries.remove(delivery.assignment.id());
+    if (delivery.job != null && delivery.hasStarted && !delivery.isMeasured) {
+      delivery.job.statistics.addRepeatedWork(delivery, nowNanos);
+    }
     delivery.worker.releaseSlot(delivery, nowNanos);
     if (delivery.job != null) {
       delivery.job.removeAttempt(delivery);

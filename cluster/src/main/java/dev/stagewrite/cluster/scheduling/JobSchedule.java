@@ -261,7 +261,7 @@ public final class JobSchedule {
   }
 
   private void countReplay(int index, ReplayCause cause) {
-    statistics.addRetry(getStage(index).stageIndex);
+    statistics.addRetry(getStage(index).stageIndex, cause);
     replayCounts.merge(cause, 1, Integer::sum);
   }
 

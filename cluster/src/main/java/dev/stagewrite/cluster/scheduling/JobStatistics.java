@@ -1,10 +1,12 @@
 package dev.stagewrite.cluster.scheduling;
 
 import dev.stagewrite.cluster.api.BatchProfile;
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.core.job.Fragment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,18 @@ public final class JobStatistics {
   private long sampleInterval = 1;
 
   /** The measurements at one time. */
-  public record Snapshot(List<StageProfile> stages, List<BatchProfile> timeline) {}
+  public record Snapshot(List<StageProfile> stages, List<BatchProfile> timeline) {
+    /** Returns the end of the last measurement, counted from the start of the first stage. */
+    public long getEndMillis() {
+      return stages.stream()
+          .mapToLong(stage -> stage.startMillis() + stage.durationMillis())
+          .max()
+          .orElse(0);
+    }
+  }
+
+  /** What the measured batches of a stage have read and written. */
+  public record StageSizes(int batchCount, long inputBytes, long outputBytes) {}
 
   JobStatistics() {}
 
@@ -33,11 +46,33 @@ public final class JobStatistics {
     if (stages.isEmpty()) {
       startNanos = nowNanos;
     }
-    stages.put(stageIndex, new StageStatistics(toMillis(nowNanos)));
+    stages.putIfAbsent(stageIndex, new StageStatistics(toMillis(nowNanos)));
   }
 
-  void addRetry(int stageIndex) {
-    getStage(stageIndex).addRetry();
+  /** The clock continues at the snapshot's end, so the time in between belongs to no stage. */
+  void restoreSnapshot(Snapshot snapshot, long nowNanos) {
+    startNanos = nowNanos - snapshot.getEndMillis() * 1_000_000;
+    snapshot.stages().forEach(stage -> stages.put(stage.stageIndex(), new StageStatistics(stage)));
+    timeline = new ArrayList<>(snapshot.timeline());
+    timeline.sort(Comparator.comparingLong(BatchProfile::startMillis));
+    batchCount = snapshot.stages().stream().mapToLong(StageProfile::measuredBatchCount).sum();
+    sampleInterval = Math.max(1, Math.round((double) batchCount / Math.max(1, timeline.size())));
+  }
+
+  StageSizes getSizes(int stageIndex) {
+    return getStage(stageIndex).getSizes();
+  }
+
+  void addLostAttempt(Delivery attempt) {
+    getStage(attempt.getStage().stageIndex).addLostAttempt();
+  }
+
+  void addRepeatedWork(Delivery attempt, long nowNanos) {
+    getStage(attempt.getStage().stageIndex).addRepeatedNanos(nowNanos - attempt.startedAtNanos);
+  }
+
+  void addRetry(int stageIndex, ReplayCause cause) {
+    getStage(stageIndex).addRetry(cause);
   }
 
   void addBatch(Delivery delivery, Fragment fragment, long nowNanos) {

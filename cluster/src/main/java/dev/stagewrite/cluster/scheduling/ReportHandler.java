@@ -169,6 +169,7 @@ final class ReportHandler {
             .forEach(file -> job.recovery.copies.addRecordedCopy(batchIndex, file.location()));
       }
       job.collectingCount.incrementAndGet();
+      delivery.isMeasured = true;
       if (!wasAlreadyStaged) {
         job.countNewRecord();
         job.statistics.addBatch(delivery, fragment, nowNanos);

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -252,6 +253,16 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     return job.createSnapshot(stages, nanoClock.getAsLong());
   }
 
+  /** Continues the measurements of an earlier schedule. Call it before any stage is opened. */
+  public synchronized void restoreStatistics(JobSchedule job, JobStatistics.Snapshot snapshot) {
+    job.statistics.restoreSnapshot(snapshot, nanoClock.getAsLong());
+  }
+
+  /** Returns the sizes that the measured batches of each stage have read and written. */
+  public synchronized List<JobStatistics.StageSizes> getSizes(JobSchedule job, int stageCount) {
+    return IntStream.range(0, stageCount).mapToObj(job.statistics::getSizes).toList();
+  }
+
   /** Returns the numbers of attempts beyond the first of each batch. */
   public synchronized Map<ReplayCause, Integer> getReplayCounts(JobSchedule job) {
     return job.getReplayCounts();
@@ -383,6 +394,9 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
       JobSchedule job = delivery.job;
 
       if (job != null) {
+        if (delivery.hasStarted && delivery.isNeeded()) {
+          job.statistics.addLostAttempt(delivery);
+        }
         job.removeAttempt(delivery);
       }
     }

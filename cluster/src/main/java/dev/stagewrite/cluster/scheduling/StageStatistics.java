@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.scheduling;
 
 import dev.stagewrite.cluster.api.BatchProfile;
+import dev.stagewrite.cluster.api.ReplayCause;
 import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.WorkerMessage;
@@ -8,7 +9,11 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.exchange.ExchangeOutput;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The sums and the slowest batches of one query stage. */
@@ -21,7 +26,10 @@ final class StageStatistics {
   private final List<BatchProfile> slowestBatches = new ArrayList<>();
   private long endMillis;
   private int batchCount;
-  private int retryCount;
+  private final Map<ReplayCause, Integer> retryCounts = new EnumMap<>(ReplayCause.class);
+  private final Map<String, Integer> batchCountsByReader = new TreeMap<>();
+  private int lostAttemptCount;
+  private long repeatedNanos;
   private long inputSizeBytes;
   private long rowCount;
   private long outputSizeBytes;
@@ -36,8 +44,42 @@ final class StageStatistics {
     this.endMillis = startMillis;
   }
 
-  void addRetry() {
-    retryCount++;
+  /** Continues from {@code profile}, without its running attempts. */
+  StageStatistics(StageProfile profile) {
+    startMillis = profile.startMillis();
+    endMillis = startMillis + profile.durationMillis();
+    profile.slowestBatches().stream()
+        .filter(batch -> batch.phase() == BatchProfile.Phase.STAGED)
+        .forEach(slowestBatches::add);
+    batchCount = profile.measuredBatchCount();
+    retryCounts.putAll(profile.retryCountsByCause());
+    lostAttemptCount = profile.lostAttemptCount();
+    batchCountsByReader.putAll(profile.batchCountsByReader());
+    repeatedNanos = profile.repeatedMillis() * 1_000_000;
+    inputSizeBytes = profile.inputSizeBytes();
+    rowCount = profile.rowCount();
+    outputSizeBytes = profile.outputSizeBytes();
+    spilledBytes = profile.spilledBytes();
+    fetchNanos = profile.batchTimes().fetchMillis() * 1_000_000;
+    waitNanos = profile.batchTimes().waitMillis() * 1_000_000;
+    computeNanos = profile.batchTimes().computeMillis() * 1_000_000;
+    uploadNanos = profile.batchTimes().uploadMillis() * 1_000_000;
+  }
+
+  void addRetry(ReplayCause cause) {
+    retryCounts.merge(cause, 1, Integer::sum);
+  }
+
+  void addLostAttempt() {
+    lostAttemptCount++;
+  }
+
+  void addRepeatedNanos(long nanos) {
+    repeatedNanos += nanos;
+  }
+
+  JobStatistics.StageSizes getSizes() {
+    return new JobStatistics.StageSizes(batchCount, inputSizeBytes, outputSizeBytes);
   }
 
   void addBatch(BatchProfile batch, Delivery delivery, Fragment fragment, long nowNanos) {
@@ -56,6 +98,8 @@ final class StageStatistics {
                   - delivery.assignedAtNanos
                   - computed.computeNanos()
                   - computed.waitNanos());
+      Optional.ofNullable(computed.scanReader())
+          .ifPresent(reader -> batchCountsByReader.merge(reader, 1, Integer::sum));
       waitNanos += computed.waitNanos();
       computeNanos += computed.computeNanos();
       uploadNanos += nowNanos - delivery.computedAtNanos;
@@ -82,7 +126,11 @@ final class StageStatistics {
         rowCount,
         outputSizeBytes,
         spilledBytes,
-        retryCount,
+        retryCounts.values().stream().mapToInt(Integer::intValue).sum(),
+        new EnumMap<>(retryCounts),
+        lostAttemptCount,
+        repeatedNanos / 1_000_000,
+        new TreeMap<>(batchCountsByReader),
         new StageProfile.BatchTimes(
             fetchNanos / 1_000_000,
             waitNanos / 1_000_000,

@@ -226,7 +226,8 @@ final class AttemptTask {
                 batch.getInputSizeBytes(),
                 computeNanos,
                 System.nanoTime() - fetchedAtNanos - computeNanos,
-                batch.getSpilledBytes())));
+                batch.getSpilledBytes(),
+                batch.findScanReader().map(Enum::name).orElse(null))));
     return uploadPermits;
   }
 

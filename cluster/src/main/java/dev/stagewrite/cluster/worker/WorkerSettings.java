@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.worker;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.MemoryBudget;
+import dev.stagewrite.engine.MemoryPool;
 import java.nio.file.Path;
 
 /**
@@ -17,6 +18,9 @@ public record WorkerSettings(String name, int slotCount, Path scratchRoot, long 
   private static final int MAXIMUM_SLOT_COUNT = 4096;
   private static final long MINIMUM_SLOT_MEMORY_BYTES = 64_000_000;
 
+  /** With less, a slot's heap and engine together cannot hold a batch of the default size. */
+  private static final long MACHINE_BYTES_PER_SLOT = 1_000_000_000;
+
   /** Refuses values that are out of range. */
   public WorkerSettings {
     if (slotCount < 1 || slotCount > MAXIMUM_SLOT_COUNT) {
@@ -29,12 +33,24 @@ public record WorkerSettings(String name, int slotCount, Path scratchRoot, long 
     }
   }
 
+  /** Returns one slot for each core of the machine or container, as far as its memory allows. */
+  public static int getDefaultSlotCount() {
+    return (int)
+        Math.max(
+            1,
+            Math.min(
+                Runtime.getRuntime().availableProcessors(),
+                MemoryBudget.MACHINE_BYTES / MACHINE_BYTES_PER_SLOT));
+  }
+
   /** Returns settings whose slots share half of the machine's or the container's memory. */
   public static WorkerSettings of(String name, int slotCount, Path scratchRoot) {
     return new WorkerSettings(
         name,
         slotCount,
         scratchRoot,
-        Math.max(MINIMUM_SLOT_MEMORY_BYTES, MemoryBudget.ENGINE_BYTES / Math.max(1, slotCount)));
+        Math.max(
+            MINIMUM_SLOT_MEMORY_BYTES,
+            MemoryBudget.ENGINE_BYTES / MemoryPool.countShares(slotCount)));
   }
 }

@@ -75,6 +75,8 @@ function renderStages(stages) {
     "Output": (stage) => markLowerBound(stage, stage.outputSizeBytes, formatSize),
     "Spill": (stage) => markLowerBound(stage, stage.spilledBytes, formatSize),
     "Retries": (stage) => stage.retryCount,
+    "Lost": (stage) => stage.lostAttemptCount,
+    "Repeated": (stage) => formatSeconds(stage.repeatedMillis),
     "Slowest/mean": (stage) => stage.batchCount === 1 ? 1 : getSkew(stage),
     "Fetch": formatShare("fetchMillis"),
     "Queue": formatShare("waitMillis"),

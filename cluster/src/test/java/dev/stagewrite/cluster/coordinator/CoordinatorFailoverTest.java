@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.testing.ClusterFixture;
@@ -150,6 +151,34 @@ class CoordinatorFailoverTest {
     assertThat(profile.planningMillis())
         .isEqualTo(expectedMillis)
         .isLessThan(profile.durationMillis());
+  }
+
+  @Test
+  void profileKeepsMeasurementsAndLostAttemptsAcrossFailover() {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    UploadGate uploads = new UploadGate(4);
+    Worker lost = cluster.startWorker(1, cluster.getEndpoints(), uploads);
+    JobSubmission submission = JobSubmission.of(cluster.createRequest("result", 6));
+    CompletableFuture<JobProgress> client = cluster.startJob(submission);
+    waitUntil(
+        () ->
+            uploads.startedCount.get() == 6
+                && first.awaitProgress(submission.toKey()).stagedBatchCount() == 4);
+    cluster.disconnectWorker(lost);
+    waitUntil(() -> cluster.countObjects("result", "_jobs/job/exchange") > 0);
+
+    first.close();
+    cluster.startWorker(1);
+    client.join();
+    uploads.limit = Integer.MAX_VALUE;
+
+    JobProfile profile = second.getProfile(submission.toKey());
+    StageProfile stage = profile.stages().get(0);
+    assertThat(stage.measuredBatchCount()).isEqualTo(6);
+    assertThat(stage.lostAttemptCount()).isEqualTo(2);
+    assertThat(stage.repeatedMillis()).isPositive();
+    assertThat(profile.timeline()).hasSize(6);
   }
 
   @Test

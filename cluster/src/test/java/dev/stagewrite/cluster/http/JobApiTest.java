@@ -116,7 +116,7 @@ class JobApiTest {
   }
 
   @Test
-  void profileOfResumedJobCountsPublishedRowsOfEarlierRun() {
+  void profileOfResumedJobHasMeasurementsOfEarlierRun() {
     cluster.startCoordinator();
     cluster.startWorker(2);
     Map<String, Object> query =
@@ -131,8 +131,13 @@ class JobApiTest {
 
     JsonNode profile = callOperation("profile", getKey(), 200);
 
-    assertThat(profile.at("/stages/1/measuredBatchCount").asInt()).isZero();
+    for (JsonNode stage : profile.get("stages")) {
+      assertThat(stage.get("measuredBatchCount")).isEqualTo(stage.get("batchCount"));
+      assertThat(stage.get("rowCount").asLong()).isPositive();
+    }
     assertThat(profile.at("/stages/1/rowCount").asLong()).isEqualTo(20);
+    assertThat(profile.at("/stages/0/batchCountsByReader")).isNotEmpty();
+    assertThat(profile.at("/stages/1/batchCountsByReader")).isEmpty();
     assertThat(profile.at("/stages/1/outputSizeBytes").asLong())
         .isPositive()
         .isEqualTo(profile.at("/result/sizeBytes").asLong());

@@ -1,0 +1,59 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.cluster.api.StageProgress;
+import dev.stagewrite.cluster.scheduling.JobStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Estimates the bytes that each stage of a job reads. It starts from the planner's estimates, and
+ * corrects them by what the stage and its dependencies have measured so far.
+ */
+final class ProgressEstimator {
+  /** The planner's estimates of the stored sizes that a stage reads and writes. */
+  record PlannedSizes(long inputBytes, long outputBytes) {}
+
+  private ProgressEstimator() {}
+
+  /** Returns {@code stages} with their sizes. All lists are by stage index. */
+  static List<StageProgress> addSizes(
+      List<StageProgress> stages,
+      List<PlannedSizes> planned,
+      List<JobStatistics.StageSizes> measured) {
+    double[] outputErrorBytes = new double[stages.size()];
+    List<StageProgress> results = new ArrayList<>();
+    for (StageProgress stage : stages) {
+      PlannedSizes plan = planned.get(stage.stageIndex());
+      JobStatistics.StageSizes sizes = measured.get(stage.stageIndex());
+      double estimatedBytes =
+          Math.max(
+              0,
+              (double) plan.inputBytes()
+                  + stage.dependencies().stream()
+                      .mapToDouble(index -> outputErrorBytes[index])
+                      .sum());
+      int batchCount = Objects.requireNonNullElse(stage.batchCount(), 1);
+      double stagedBytes =
+          stage.stagedBatchCount()
+              * (sizes.batchCount() > 0
+                  ? (double) sizes.inputBytes() / sizes.batchCount()
+                  : estimatedBytes / Math.max(1, batchCount));
+      // Batches differ in size, so their count replaces the estimate only as the stage advances.
+      double missingFraction =
+          batchCount == 0 ? 0 : 1 - (double) stage.stagedBatchCount() / batchCount;
+      double expectedBytes =
+          stagedBytes + missingFraction * (missingFraction * estimatedBytes + stagedBytes);
+      double outputRatio =
+          sizes.inputBytes() > 0
+              ? (double) sizes.outputBytes() / (double) sizes.inputBytes()
+              : (double) plan.outputBytes() / (double) Math.max(1, plan.inputBytes());
+      // The dependent of a stage without batches reads that stage's input.
+      outputErrorBytes[stage.stageIndex()] =
+          (batchCount == 0 ? estimatedBytes : expectedBytes * outputRatio)
+              - (double) plan.outputBytes();
+      results.add(stage.withInputBytes(Math.round(expectedBytes), Math.round(stagedBytes)));
+    }
+    return results;
+  }
+}

@@ -1,0 +1,59 @@
+package dev.stagewrite.cluster.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.cluster.api.StageProgress;
+import dev.stagewrite.cluster.scheduling.JobStatistics;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A scan of 1,000 bytes in 10 batches, whose output the planner estimates at 500 bytes. */
+class ProgressEstimatorTest {
+  private static List<StageProgress> estimateSizes(
+      int batchCount, int stagedCount, JobStatistics.StageSizes measured) {
+    return ProgressEstimator.addSizes(
+        List.of(
+            new StageProgress(
+                0, "scan", List.of(), StageProgress.Status.RUNNING, batchCount, stagedCount),
+            new StageProgress(1, "sum", List.of(0), StageProgress.Status.WAITING, null, 0)),
+        List.of(
+            new ProgressEstimator.PlannedSizes(1000, 500),
+            new ProgressEstimator.PlannedSizes(500, 1)),
+        List.of(measured, new JobStatistics.StageSizes(0, 0, 0)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, 0, 0, 0, 0, 0, 1000, 500",
+    // The measured ratio of output to input replaces the planned one.
+    "10, 2, 2, 200, 20, 200, 1000, 100",
+    // A failover lost the measurements of some batches, or of all.
+    "10, 4, 2, 200, 20, 400, 1000, 100",
+    "10, 4, 0, 0, 0, 400, 1000, 500",
+    "10, 10, 10, 3000, 30, 3000, 3000, 30",
+    "0, 0, 0, 0, 0, 0, 0, 1000"
+  })
+  void correctsThePlanByMeasurements(
+      int batchCount,
+      int stagedCount,
+      int measuredCount,
+      long inputBytes,
+      long outputBytes,
+      long expectedStagedBytes,
+      long expectedScanBytes,
+      long expectedSumBytes) {
+    List<StageProgress> stages =
+        estimateSizes(
+            batchCount,
+            stagedCount,
+            new JobStatistics.StageSizes(measuredCount, inputBytes, outputBytes));
+
+    assertThat(stages)
+        .map(StageProgress::stagedInputBytes)
+        .containsExactly(expectedStagedBytes, 0L);
+    assertThat(stages)
+        .map(StageProgress::expectedInputBytes)
+        .containsExactly(expectedScanBytes, expectedSumBytes);
+  }
+}
