@@ -35,7 +35,10 @@ record ObjectRange(
 
   /** Returns the same segments in an identical object. */
   ObjectRange withLocation(Location newLocation) {
-    return new ObjectRange(batchIndex, newLocation, segments, null, objectSizeBytes);
+    // A record's content is not at the offsets of its segments, so it cannot be read again.
+    return newLocation.equals(location)
+        ? this
+        : new ObjectRange(batchIndex, newLocation, segments, null, objectSizeBytes);
   }
 
   /**
