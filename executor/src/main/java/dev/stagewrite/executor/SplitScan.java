@@ -118,7 +118,6 @@ final class SplitScan implements BatchSource {
                     files.getSelectSql(),
                     keyRange.formatCondition());
     return ScanRequest.findScan(files, List.of())
-        .filter(ScanRequest::hasOnlyUnconvertedColumns)
         .flatMap(scan -> DirectRows.findRows(plan, scan, viewNumbersSql));
   }
 

@@ -1,9 +1,11 @@
 package dev.stagewrite.planner;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.executor.Batch;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,23 +58,53 @@ class DirectScanTest {
   /** Runs the job, compares its rows with DuckDB's, and returns the readers of its last stage. */
   private static List<ScanReader> runQuery(QueryRequest request) {
     Job job = fixture.openJob(request);
-    List<ScanReader> readers = new ArrayList<>();
+    List<List<ScanReader>> readers = runJob(job);
+    fixture.assertSameRows(job.getTable(), request.sql());
+    return readers.get(readers.size() - 1);
+  }
+
+  /** Runs and commits {@code job}, and returns the readers of each stage. */
+  private static List<List<ScanReader>> runJob(Job job) {
+    List<List<ScanReader>> readers = new ArrayList<>();
     try (BatchRunner runner = new BatchRunner(job, directory)) {
       for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
-        readers.clear();
+        readers.add(new ArrayList<>());
         for (int batchIndex : JobRunner.resolveBatches(job, stageIndex)) {
           try (Batch batch = runner.createBatch(batchIndex)) {
             batch.fetchInput();
             batch.computeResult();
-            readers.add(batch.getScanReader());
+            readers.get(stageIndex).add(batch.getScanReader());
             assertThat(batch.stageResult(() -> {})).isPresent();
           }
         }
       }
     }
     new Committer(job).commitJob();
-    fixture.assertSameRows(job.getTable(), request.sql());
     return readers;
+  }
+
+  @Test
+  void rewriteLeavesNoDeletedValueInDictionary() {
+    QueryRequest request =
+        fixture.createRequest("SELECT id, text, if(id % 11 = 0, 'secret', kind) AS kind FROM e");
+    runQuery(request);
+    Job job =
+        fixture.openJob(
+            QueryRequest.ofDelete("delete", request.table(), "kind = 'secret'")
+                .withBatchSizeBytes(0L));
+    assertThat(runJob(job)).anyMatch(readers -> readers.contains(ScanReader.DIRECT));
+    fixture.assertSameRows(job.getTable(), "SELECT id, text, kind FROM e WHERE id % 11 <> 0");
+    // The encoder takes the bounds from the whole dictionary.
+    TableMetadata metadata = job.getTable().loadHead().metadata();
+    int fieldId = metadata.schema().findField("kind").fieldId();
+    assertThat(
+            SnapshotFiles.mapDataFiles(
+                fixture.getEnvironment(),
+                metadata,
+                metadata.currentSnapshot(),
+                file -> UTF_8.decode(file.upperBounds().get(fieldId)).toString()))
+        .isNotEmpty()
+        .allMatch(bound -> bound.startsWith("a rather"));
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -130,5 +131,9 @@ final class ColumnConversions {
     return expressions.size() == 1
         ? expressions.get(0)
         : "coalesce(" + String.join(", ", expressions) + ")";
+  }
+
+  Optional<String> findDeletedColumn() {
+    return hasDeletes ? Optional.of(DELETED_NAME) : Optional.empty();
   }
 }

@@ -310,4 +310,9 @@ public final class FetchedInput implements ScanInput, AutoCloseable {
     files.forEach(ScratchFile::close);
     files.clear();
   }
+
+  @Override
+  public Optional<String> findDeletedColumn() {
+    return conversions.findDeletedColumn();
+  }
 }

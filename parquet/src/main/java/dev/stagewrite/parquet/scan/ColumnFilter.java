@@ -28,6 +28,8 @@ final class ColumnFilter {
   /** For each dictionary id and for NULL, 1 if it passes and otherwise 0. */
   private byte[] matches = new byte[0];
 
+  private boolean rejectsIds;
+
   /** {@code filters} has the accepted values by column name. Floats and wide decimals all pass. */
   ColumnFilter(ScanColumn column, Map<String, ValueSet> filters) {
     isString = column.isString();
@@ -86,8 +88,10 @@ final class ColumnFilter {
     }
     matches = new byte[dictionary.getCount() + 1];
     matches[dictionary.getCount()] = (byte) (values.hasNull() ? 1 : 0);
+    rejectsIds = false;
     for (int id = 0; id < dictionary.getCount(); id++) {
       matches[id] = (byte) (acceptsValue(dictionary, id) ? 1 : 0);
+      rejectsIds |= matches[id] == 0;
     }
   }
 
@@ -102,34 +106,58 @@ final class ColumnFilter {
       return values.mayOverlap(new ValueRange(text, text, false, true));
     }
     long number = dictionary.getWords()[id];
+    if (lowerLimits.length == 1) {
+      return number >= minimum && number <= maximum;
+    }
     int position = Arrays.binarySearch(lowerLimits, number);
     return position >= 0 || (position < -1 && number <= upperLimits[-position - 2]);
   }
 
-  /** Returns a mask of the rows from {@code start} to {@code end}, at most 64, whose ids pass. */
-  long matchIds(int[] ids, int start, int end) {
+  /**
+   * Copies to {@code target} those of the first {@code count} of {@code rows} whose ids pass, and
+   * returns their count.
+   */
+  int selectIds(int[] ids, int[] rows, int count, int[] target) {
     byte[] table = matches;
-    long mask = 0;
-    for (int row = end - 1; row >= start; row--) {
-      mask = 2 * mask + table[ids[row]];
+    int passedCount = 0;
+    if (rows == ScanCursor.ALL_ROWS) {
+      for (int row = 0; row < count; row++) {
+        target[passedCount] = row;
+        passedCount += table[ids[row]];
+      }
+      return passedCount;
     }
-    return mask;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      target[passedCount] = row;
+      passedCount += table[ids[row]];
+    }
+    return passedCount;
   }
 
-  /** As {@link #matchIds}, for indexes into the values of a block. */
-  long matchValues(Values block, int[] indexes, int start, int end) {
-    if (minimum == Long.MIN_VALUE && maximum == Long.MAX_VALUE) {
-      return -1;
-    }
+  /** As {@link #selectIds}, for indexes into the values of a block. */
+  int selectValues(Values block, int[] indexes, int[] rows, int count, int[] target) {
     long[] words = block.getWords();
     words[block.getCount()] = values.hasNull() ? minimum : minimum - 1;
     // Halving the unsigned distances avoids an overflow, and lets at most one more value pass.
     long lowest = minimum;
     long halfSpan = maximum < minimum ? 0 : (maximum - minimum) >>> 1;
-    long failures = 0;
-    for (int row = end - 1; row >= start; row--) {
-      failures = 2 * failures + ((halfSpan - ((words[indexes[row]] - lowest) >>> 1)) >>> 63);
+    int passedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      target[passedCount] = row;
+      passedCount += (int) (~(halfSpan - ((words[indexes[row]] - lowest) >>> 1)) >>> 63);
     }
-    return ~failures;
+    return passedCount;
+  }
+
+  /** Returns whether a value of the loaded dictionary fails. */
+  boolean rejectsIds() {
+    return rejectsIds;
+  }
+
+  /** Returns whether {@link #selectValues} can reject a value. */
+  boolean rejectsValues() {
+    return minimum != Long.MIN_VALUE || maximum != Long.MAX_VALUE;
   }
 }

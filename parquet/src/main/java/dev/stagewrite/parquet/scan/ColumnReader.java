@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * and for each row an index into them. A page from which no block is loaded is never decompressed.
  */
 final class ColumnReader implements AutoCloseable {
+  /** Smooths the noise of blocks in which few rows reach a filter. */
+  private static final int AVERAGED_BLOCK_COUNT = 8;
+
   private final ScanColumn column;
   private final List<Page> pages;
   private final ColumnFilter filter;
@@ -36,6 +39,7 @@ final class ColumnReader implements AutoCloseable {
   private final int[] ids;
   private final int[] levels;
 
+  private double recentPassingFraction;
   private int pageIndex;
   private int openPageIndex = -1;
   private long dictionaryOffset = -1;
@@ -276,18 +280,25 @@ final class ColumnReader implements AutoCloseable {
     indexes = levels;
   }
 
-  /** Clears the bits of rows that fail the filters, and returns whether any bit remains. */
-  boolean filterRows(long[] selection, int rowCount) {
-    long remainingBits = 0;
-    for (int start = 0; start < rowCount; start += Long.SIZE) {
-      int end = Math.min(rowCount, start + Long.SIZE);
-      selection[start / Long.SIZE] &=
-          isDictionaryBlock
-              ? filter.matchIds(indexes, start, end)
-              : filter.matchValues(blockValues, indexes, start, end);
-      remainingBits |= selection[start / Long.SIZE];
+  /**
+   * Returns how many of the first {@code count} of {@code rows} pass the filters. Unless all do, it
+   * copies those to {@code target}, which may be {@code rows}.
+   */
+  int filterRows(int[] rows, int count, int[] target) {
+    int passedCount = count;
+    if (isDictionaryBlock && (hasNulls || filter.rejectsIds())) {
+      passedCount = filter.selectIds(indexes, rows, count, target);
+    } else if (!isDictionaryBlock && filter.rejectsValues()) {
+      passedCount = filter.selectValues(blockValues, indexes, rows, count, target);
     }
-    return remainingBits != 0;
+    recentPassingFraction +=
+        (passedCount / (double) count - recentPassingFraction) / AVERAGED_BLOCK_COUNT;
+    return passedCount;
+  }
+
+  /** Returns a moving average of the fraction of rows that passed {@link #filterRows}. */
+  double getRecentPassingFraction() {
+    return recentPassingFraction;
   }
 
   /** Returns the error for a failure to decode the open page. */

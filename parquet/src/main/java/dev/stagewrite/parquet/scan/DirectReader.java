@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,8 @@ public final class DirectReader implements ChunkSource {
   private final @Nullable BitSet keptRows;
 
   /**
-   * Creates a reader. No other statement of {@code engine} may run while it reads.
+   * Creates a reader, which returns text with small dictionaries as an ENUM. No other statement of
+   * {@code engine} may run while it reads.
    *
    * @param sourceNames for the name of each result column, in order, the column of {@code file}
    * @param keptRows the indexes of the rows to deliver; null for all
@@ -37,9 +39,13 @@ public final class DirectReader implements ChunkSource {
   public DirectReader(
       Engine engine, ScanFile file, Map<String, String> sourceNames, @Nullable BitSet keptRows) {
     this.engine = engine;
-    this.file = file;
+    this.file = file.selectColumns(Set.copyOf(sourceNames.values()));
+    if (EnumColumns.hasEnoughRows(file)) {
+      this.file.setEnumColumns(
+          EnumColumns.chooseColumns(this.file, Set.copyOf(sourceNames.values()), Set.of()));
+    }
     this.keptRows = keptRows;
-    fileNames = List.copyOf(file.listTypes().keySet());
+    fileNames = this.file.getColumns().stream().map(ScanColumn::getName).toList();
     sourceNames.forEach(
         (name, sourceName) -> {
           fileIndexes.add(fileNames.indexOf(sourceName));

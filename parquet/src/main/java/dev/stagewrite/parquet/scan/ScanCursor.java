@@ -9,8 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -18,8 +18,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over a file. In each block of rows it decodes the filtered columns first, and copies
- * only the rows that pass into full vectors.
+ * One pass over a file. In each block of rows it decodes the most selective filter's column first,
+ * and of each further column only the rows that have passed so far. It copies the remaining rows
+ * into full vectors.
  */
 final class ScanCursor implements AutoCloseable {
   static final int BLOCK_ROW_COUNT = 4096;
@@ -30,6 +31,9 @@ final class ScanCursor implements AutoCloseable {
   /** A chunk takes no further block once its strings have this size. */
   private static final long CHUNK_STRING_BYTES = 4 << 20;
 
+  private static final Comparator<ColumnReader> FILTER_ORDER =
+      Comparator.comparingDouble(ColumnReader::getRecentPassingFraction);
+
   private final FileChannel channel;
   private final long rowCount;
   private final int chunkCapacity;
@@ -37,7 +41,6 @@ final class ScanCursor implements AutoCloseable {
   private final List<ColumnReader> filteredReaders;
   private final List<ColumnReader> otherReaders;
   private final List<VectorWriter> writers = new ArrayList<>();
-  private final long[] selection = new long[BLOCK_ROW_COUNT / Long.SIZE];
   private final int[] filteredRows;
   private int[] selectedRows = ALL_ROWS;
   private @Nullable BitSet keptRows;
@@ -58,7 +61,7 @@ final class ScanCursor implements AutoCloseable {
       readers.add(new ColumnReader(channel, decompressor, file, index, filters));
       writers.add(new VectorWriter(readers.get(index), chunkCapacity));
     }
-    filteredReaders = readers.stream().filter(ColumnReader::hasFilters).toList();
+    filteredReaders = new ArrayList<>(readers.stream().filter(ColumnReader::hasFilters).toList());
     otherReaders = readers.stream().filter(reader -> !reader.hasFilters()).toList();
     activeReader = readers.get(0);
   }
@@ -131,45 +134,37 @@ final class ScanCursor implements AutoCloseable {
     long firstRow = nextRow;
     int blockRowCount = (int) (endRow - firstRow);
     nextRow = endRow;
-    selectedCount = 0;
     copiedCount = 0;
-    int wordCount = (blockRowCount + 63) / 64;
-    if (keptRows == null) {
-      Arrays.fill(selection, -1L);
-      selection[wordCount - 1] >>>= -blockRowCount & 63;
-    } else {
-      long[] keptWords = keptRows.get((int) firstRow, (int) endRow).toLongArray();
-      if (keptWords.length == 0) {
-        return;
-      }
-      Arrays.fill(selection, 0);
-      System.arraycopy(keptWords, 0, selection, 0, keptWords.length);
+    selectedCount =
+        keptRows == null ? blockRowCount : listKeptRows(keptRows, (int) firstRow, (int) endRow);
+    selectedRows = selectedCount == blockRowCount ? ALL_ROWS : filteredRows;
+    filteredReaders.sort(FILTER_ORDER);
+    for (int index = 0; index < filteredReaders.size() && selectedCount > 0; index++) {
+      activeReader = filteredReaders.get(index);
+      activeReader.loadBlock(firstRow, blockRowCount, selectedRows, selectedCount);
+      selectedCount = activeReader.filterRows(selectedRows, selectedCount, filteredRows);
+      selectedRows = selectedCount == blockRowCount ? ALL_ROWS : filteredRows;
     }
-    for (ColumnReader reader : filteredReaders) {
-      activeReader = reader;
-      reader.loadBlock(firstRow, blockRowCount, ALL_ROWS, blockRowCount);
-      if (!reader.filterRows(selection, blockRowCount)) {
-        return;
-      }
+    if (selectedCount == 0) {
+      return;
     }
-    for (int index = 0; index < wordCount; index++) {
-      selectedCount += Long.bitCount(selection[index]);
-    }
-    selectedRows = selectedCount == blockRowCount ? ALL_ROWS : listSelectedRows(wordCount);
     for (ColumnReader reader : otherReaders) {
       activeReader = reader;
       reader.loadBlock(firstRow, blockRowCount, selectedRows, selectedCount);
     }
   }
 
-  private int[] listSelectedRows(int wordCount) {
+  /** Stores the kept rows of a block in {@link #filteredRows}, and returns their count. */
+  private int listKeptRows(BitSet kept, int firstRow, int endRow) {
+    long[] words = kept.get(firstRow, endRow).toLongArray();
     int[] rows = filteredRows;
-    for (int index = 0, count = 0; index < wordCount; index++) {
-      for (long mask = selection[index]; mask != 0; mask &= mask - 1) {
+    int count = 0;
+    for (int index = 0; index < words.length; index++) {
+      for (long mask = words[index]; mask != 0; mask &= mask - 1) {
         rows[count++] = Long.SIZE * index + Long.numberOfTrailingZeros(mask);
       }
     }
-    return rows;
+    return count;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.stagewrite.parquet.scan;
 
-import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.parquet.CopiedRowGroup;
 import dev.stagewrite.parquet.LocalFile;
 import dev.stagewrite.parquet.PageHeaderReader;
@@ -9,9 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -215,11 +212,17 @@ public final class ScanFile {
     }
   }
 
-  /** Returns the type of each column, in order. */
-  public Map<String, SqlType> listTypes() {
-    Map<String, SqlType> types = new LinkedHashMap<>();
-    columns.forEach(column -> types.put(column.getName(), column.getSqlType()));
-    return types;
+  /** Returns a file of the same rows with only the columns {@code names}. */
+  ScanFile selectColumns(Set<String> names) {
+    ScanFile selected = new ScanFile(path, mapping);
+    selected.rowCount = rowCount;
+    for (int index = 0; index < columns.size(); index++) {
+      if (names.contains(columns.get(index).getName())) {
+        selected.columns.add(columns.get(index));
+        selected.pagesByColumn.add(pagesByColumn.get(index));
+      }
+    }
+    return selected;
   }
 
   Set<String> getSkippedNames() {

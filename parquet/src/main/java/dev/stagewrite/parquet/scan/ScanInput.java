@@ -19,6 +19,9 @@ public interface ScanInput {
    */
   String formatSelectFrom(String functionSql, Set<String> unconvertedColumns);
 
+  /** Returns the local files' BOOLEAN column that marks deleted rows, if they have one. */
+  Optional<String> findDeletedColumn();
+
   /** Returns the conjunction of the input's filters and {@code addedFilters}. */
   RowPredicate createPredicate(List<InputFilter> addedFilters);
 

@@ -60,8 +60,8 @@ public record ScanRequest(ScanInput input, ScanFile file, Map<String, ValueSet> 
     return input.formatSelectFrom(sourceSql, file.getEnumColumns().names());
   }
 
-  /** Returns whether the file has no column of deleted rows, and none that needs a conversion. */
-  public boolean hasOnlyUnconvertedColumns() {
-    return filters.keySet().containsAll(file.listTypes().keySet());
+  /** Returns whether the input's column {@code name} has exactly the values of the file's. */
+  public boolean isUnconverted(String name) {
+    return filters.containsKey(name);
   }
 }

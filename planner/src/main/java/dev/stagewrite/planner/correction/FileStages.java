@@ -8,6 +8,7 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.plan.DirectScan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.RemovalSink;
 import dev.stagewrite.plan.Reproducibility;
@@ -77,16 +78,29 @@ final class FileStages {
     if (!RowLineage.isInInput(base)) {
       columns.remove(ChangeColumns.POSITION);
     }
-    return new StagePlan(
+    String orderBy = head.map(found -> formatOrderBy(found, definition)).orElse("");
+    String sql =
         "SELECT %s%s FROM %s %s"
-            .formatted(
-                items,
-                RowLineage.formatSelectItems(base),
-                BASE,
-                head.map(found -> formatOrderBy(found, definition)).orElse("")),
+            .formatted(items, RowLineage.formatSelectItems(base), BASE, orderBy);
+    ScanSource scan =
+        new ScanSource(BASE, BASE, ReadMode.SPLIT, columns, List.of(), List.of(), textNames);
+    List<Column> tableColumns = IcebergTypes.toColumns(schema);
+    if (orderBy.isEmpty()
+        && !RowLineage.isInInput(base)
+        && base.columns().containsAll(tableColumns)) {
+      scan =
+          scan.withDirectScan(
+              DirectScan.of(
+                  sql,
+                  tableColumns.stream()
+                      .map(column -> new DirectScan.CopiedColumn(column.name(), column.name()))
+                      .toList(),
+                  null));
+    }
+    return new StagePlan(
+        sql,
         "rewrite the remaining rows of the replaced files",
-        List.of(
-            new ScanSource(BASE, BASE, ReadMode.SPLIT, columns, List.of(), List.of(), textNames)),
+        List.of(scan),
         new TableSink(),
         sizeBytes,
         sizeBytes,
