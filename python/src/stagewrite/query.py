@@ -25,6 +25,7 @@ class Query(BaseModel):
     keys: Sequence[str] | None = None
     partition_by: Sequence[str] | None = None
     is_unpartitioned: bool | None = None
+    incremental: Literal["AUTOMATIC", "REQUIRED"] | None = None
     sort_by: str | None = None
     checks: Sequence[str] | None = None
     parameters: Mapping[str, str] | None = None

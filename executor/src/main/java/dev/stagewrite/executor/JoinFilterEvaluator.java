@@ -7,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.plan.JoinFilter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,18 @@ final class JoinFilterEvaluator {
   private static List<InputFilter> describeKeys(BatchQuery query, JoinFilter filter) {
     query.prepareQuery(filter.keysSql());
     Engine engine = query.getEngine().getEngine();
+    if (filter.hasRanges()) {
+      return List.of(
+          InputFilter.combineFilters(
+              InputFilter.Operator.OR,
+              engine.query(
+                  filter.keysSql(),
+                  row ->
+                      row.getBoolean(1)
+                          ? new InputFilter(
+                              filter.column(), InputFilter.Operator.IS_NULL, List.of())
+                          : describeRange(filter.column(), row.getString(2), row.getString(3)))));
+    }
     // DuckDB may evaluate a WHERE on k before the filter that protects a cast in k from bad values.
     String keys = "FROM (" + filter.keysSql() + ") keys(k)";
     List<String> values =
@@ -149,5 +162,17 @@ final class JoinFilterEvaluator {
                         new InputFilter(
                             column, InputFilter.Operator.LE, List.of(row.getString(2)))))
             .get(0);
+  }
+
+  private static InputFilter describeRange(
+      String column, @Nullable String lower, @Nullable String upper) {
+    List<InputFilter> limits = new ArrayList<>();
+    if (lower != null) {
+      limits.add(new InputFilter(column, InputFilter.Operator.GE, List.of(lower)));
+    }
+    if (upper != null) {
+      limits.add(new InputFilter(column, InputFilter.Operator.LE, List.of(upper)));
+    }
+    return InputFilter.combineFilters(InputFilter.Operator.AND, limits);
   }
 }

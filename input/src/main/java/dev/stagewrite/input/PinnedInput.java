@@ -85,6 +85,19 @@ public record PinnedInput(
     return columns.stream().map(Column::name).collect(Collectors.toSet());
   }
 
+  /** Returns the same input under another name. */
+  public PinnedInput withName(String otherName) {
+    return new PinnedInput(
+        otherName,
+        columns,
+        files,
+        filters,
+        fieldMapping,
+        credentialSource,
+        truncatedColumns,
+        textFormat);
+  }
+
   /** Returns the same input with other files. */
   public PinnedInput withFiles(List<InputFile> otherFiles) {
     return new PinnedInput(

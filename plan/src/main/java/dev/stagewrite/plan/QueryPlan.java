@@ -90,6 +90,20 @@ public record QueryPlan(
         .toList();
   }
 
+  /** Returns the same plan with other inputs, and their report. */
+  public QueryPlan withInputs(List<PinnedInput> otherInputs, InputReport otherReport) {
+    return new QueryPlan(
+        sql,
+        session,
+        engineVersion,
+        otherInputs,
+        stages,
+        targetFileSizeBytes,
+        checks,
+        sizing,
+        otherReport);
+  }
+
   /** Returns the schema of the input {@code name}. */
   public PinnedInput getInput(String name) {
     return inputs.stream()

@@ -23,6 +23,7 @@ import dev.stagewrite.sql.order.RowOrderRestorer;
 import dev.stagewrite.sql.order.UndividedQueries;
 import dev.stagewrite.sql.relation.Project;
 import dev.stagewrite.sql.relation.Relation;
+import dev.stagewrite.sql.relation.SharedQuery;
 import dev.stagewrite.sql.relation.SharedReference;
 import dev.stagewrite.sql.relation.UnsupportedPlanException;
 import dev.stagewrite.sql.relation.Window;
@@ -33,8 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the graph of query stages for one bound query. */
@@ -55,7 +57,66 @@ final class GraphPlanner {
    * possible.
    */
   PlannedGraph planGraph(FileLayout layout) {
-    PlannedGraph graph = chooseGraph(layout);
+    return planGraph(layout, relation -> relation);
+  }
+
+  /** As {@link #planGraph(FileLayout)}, but {@code rewriter} may replace the query's operators. */
+  PlannedGraph planGraph(FileLayout layout, UnaryOperator<Relation> rewriter) {
+    return guardAggregates(chooseGraph(layout, rewriter));
+  }
+
+  /**
+   * Returns the graph of {@code relation}, which has the query's columns.
+   *
+   * @param sideQueries get the first stages, in their order
+   * @param sourceRemover gets a graph whose last stage reads each of them under its name, and
+   *     removes those sources
+   */
+  PlannedGraph planRelation(
+      FileLayout layout,
+      Relation relation,
+      List<SharedQuery> sideQueries,
+      UnaryOperator<PlannedGraph> sourceRemover) {
+    List<Column> columns = context.engine().describeQuery(context.statement().sql());
+    StageDistributor distributor = new StageDistributor(context, settings, relation.operator());
+    Subplan subplan = distributor.planOperator(relation.operator());
+    List<Source> sideSources = new ArrayList<>();
+    for (SharedQuery side : sideQueries) {
+      Source.StageResult result =
+          (Source.StageResult) distributor.planOperator(SharedReference.of(side)).sources().get(0);
+      sideSources.add(new Source.StageResult(side.name(), ReadMode.WHOLE, result.producer()));
+    }
+    return guardAggregates(
+        buildStages(
+            subplan,
+            relation,
+            layout.withResultColumns(columns),
+            columns,
+            sideSources,
+            sourceRemover));
+  }
+
+  /** Returns the query's operators. */
+  Relation deriveRelation() {
+    try (QueryNormalizer normalizer =
+        new QueryNormalizer(context.engine(), context.inputs().values(), query.getContext())) {
+      return deriveRelation(normalizer);
+    }
+  }
+
+  private Relation deriveRelation(QueryNormalizer normalizer) {
+    return RowOrderRestorer.restoreForStages(
+        context.factory(),
+        normalizeQuery(normalizer, context.statement().sql()),
+        new RowOrderAnalysis(query.getContext().getPlan()),
+        this::isRowId);
+  }
+
+  private boolean isRowId(Window window) {
+    return StageDistributor.isRowId(context.statement(), window);
+  }
+
+  private PlannedGraph guardAggregates(PlannedGraph graph) {
     return new PlannedGraph(
         graph.stages().stream()
             .map(
@@ -64,7 +125,7 @@ final class GraphPlanner {
         graph.batches());
   }
 
-  private PlannedGraph chooseGraph(FileLayout tableLayout) {
+  private PlannedGraph chooseGraph(FileLayout tableLayout, UnaryOperator<Relation> rewriter) {
     boolean isAdaptive = settings.isAdaptive();
     String sql = context.statement().sql();
 
@@ -73,40 +134,15 @@ final class GraphPlanner {
     String reason;
     try (QueryNormalizer normalizer =
         new QueryNormalizer(context.engine(), context.inputs().values(), query.getContext())) {
-
-      Predicate<Window> isRowId = window -> StageDistributor.isRowId(context.statement(), window);
-      Relation relation =
-          RowOrderRestorer.restoreForStages(
-              context.factory(),
-              normalizeQuery(normalizer, sql),
-              new RowOrderAnalysis(query.getContext().getPlan()),
-              isRowId);
+      Relation relation = rewriter.apply(deriveRelation(normalizer));
       Subplan preferred = distribute(relation, settings);
       Optional<Subplan> subplan =
           isAdaptive || countBarriers(preferred) <= 1
               ? Optional.of(preferred)
               : findOneBarrierPlan(relation);
       if (subplan.isPresent() || sumInputBytes() > settings.singleBatchLimitBytes()) {
-        Subplan chosen = JoinClusterer.clusterJoins(subplan.orElse(preferred), relation, layout);
-        DistributionChecker.checkGraph(chosen);
-        OrderingChecker.checkGraph(relation.operator(), chosen, isRowId);
-        PlannedGraph graph =
-            convertFailure(
-                () ->
-                    new StageGraphBuilder(context, settings.sizing())
-                        .buildGraph(chosen, relation, columns));
-        ResultRows rows =
-            new ResultRows(
-                columns,
-                sql,
-                new Relation(
-                    chosen.root(),
-                    relation.columns(),
-                    relation.order().isEmpty() || hasFinalOrder(sql)
-                        ? relation.order()
-                        : List.of()));
-        return new LayoutPlanner(context, settings.sizing(), layout, graph, rows)
-            .planLayout(isAdaptive);
+        return buildStages(
+            subplan.orElse(preferred), relation, layout, columns, List.of(), graph -> graph);
       }
       reason = "it needs several barriers, which --adaptive allows";
     } catch (UnsupportedPlanException e) {
@@ -115,6 +151,41 @@ final class GraphPlanner {
     ResultRows rows = new ResultRows(columns, sql, null);
     return new LayoutPlanner(context, settings.sizing(), layout, planUndivided(reason), rows)
         .planLayout(isAdaptive);
+  }
+
+  private PlannedGraph buildStages(
+      Subplan subplan,
+      Relation relation,
+      FileLayout layout,
+      List<Column> columns,
+      List<Source> sideSources,
+      UnaryOperator<PlannedGraph> sourceRemover) {
+    Subplan chosen = JoinClusterer.clusterJoins(subplan, relation, layout);
+    DistributionChecker.checkGraph(chosen);
+    OrderingChecker.checkGraph(relation.operator(), chosen, this::isRowId);
+    Subplan last =
+        new Subplan(
+            chosen.root(),
+            Stream.concat(sideSources.stream(), chosen.sources().stream()).toList(),
+            chosen.origins(),
+            chosen.estimate(),
+            chosen.joinOptions());
+    PlannedGraph graph =
+        convertFailure(
+            () ->
+                new StageGraphBuilder(context, settings.sizing())
+                    .buildGraph(last, relation, columns));
+    String sql = context.statement().sql();
+    ResultRows rows =
+        new ResultRows(
+            columns,
+            sql,
+            new Relation(
+                chosen.root(),
+                relation.columns(),
+                relation.order().isEmpty() || hasFinalOrder(sql) ? relation.order() : List.of()));
+    return new LayoutPlanner(context, settings.sizing(), layout, sourceRemover.apply(graph), rows)
+        .planLayout(settings.isAdaptive());
   }
 
   /**

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.plan.InputReport;
 import dev.stagewrite.plan.QueryPlan;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan as {@code --dry-run} shows it.
@@ -21,6 +23,7 @@ import java.util.TreeMap;
  * @param mapBatchCount those of them that feed an exchange
  * @param schema the output columns, with their Iceberg types
  * @param readsTable whether an input is the table that the job writes, under any name
+ * @param refresh null unless the request is incremental
  */
 public record QueryExplanation(
     int batchCount,
@@ -31,7 +34,8 @@ public record QueryExplanation(
     Map<String, Set<String>> columnsRead,
     List<String> warnings,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean readsTable) {
+        boolean readsTable,
+    @Nullable RefreshReport refresh) {
 
   /** Describes a job that {@link QueryPlanner} has defined. */
   public static QueryExplanation of(JobDefinition definition) {
@@ -61,7 +65,8 @@ public record QueryExplanation(
             .toList(),
         columnsRead,
         plan.report().warnings(),
-        definition.readsTable());
+        definition.readsTable(),
+        plan.report().refresh());
   }
 
   /** A column of the result, with its Iceberg type. */

@@ -52,6 +52,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -144,6 +145,13 @@ public final class QueryPlanner {
         viewNames,
         engine -> {
           QueryRequest bound = ParameterBinder.bindParameters(engine, request);
+          if (request.incremental() != null) {
+            RefreshPlanner refresh =
+                new RefreshPlanner(Table.at(environment, request.table()), request, session);
+            return refresh.defineJob(
+                defineJob(bound, head, session, locator, engine, Map.of(), refresh::planFullRun),
+                head);
+          }
           return request.mode().isRewrite()
               ? new CorrectionPlanner(
                       Table.at(environment, request.table()),
@@ -179,6 +187,18 @@ public final class QueryPlanner {
       InputLocator locator,
       Engine engine,
       Map<String, InputSource> otherSources) {
+    return defineJob(
+        request, head, session, locator, engine, otherSources, GraphRequest::planGraph);
+  }
+
+  private JobDefinition defineJob(
+      QueryRequest request,
+      Optional<TableHead> head,
+      Session session,
+      InputLocator locator,
+      Engine engine,
+      Map<String, InputSource> otherSources,
+      Function<GraphRequest, PlannedGraph> graphPlanner) {
     ChangeQuery change =
         request.mode() == WriteMode.MERGE
             ? new ChangeQuery(engine, request.sql(), head.orElseThrow().metadata().schema())
@@ -212,7 +232,8 @@ public final class QueryPlanner {
                         engine,
                         change == null ? original : change.lowerStatement(inputs, others),
                         inputs,
-                        others)));
+                        others,
+                        graphPlanner)));
   }
 
   /** Plans the request over its opened inputs, {@code sources}, which it modifies. */
@@ -223,7 +244,8 @@ public final class QueryPlanner {
       Engine engine,
       SelectStatement requested,
       Map<String, InputSource> sources,
-      Map<String, InputSource> otherSources) {
+      Map<String, InputSource> otherSources,
+      Function<GraphRequest, PlannedGraph> graphPlanner) {
     Optional<TableHead> head = identity.base();
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
     Map<String, InputSource> allSources = Map.copyOf(sources);
@@ -274,7 +296,8 @@ public final class QueryPlanner {
             original.sql(),
             session,
             createContext(engine, statement, sources, request),
-            query);
+            query,
+            graphPlanner);
     return new JobDefinition(
         request.mode(),
         sortBy == null ? table : table.withSortOrder(sortOrder),
@@ -326,17 +349,18 @@ public final class QueryPlanner {
       String sql,
       Session session,
       PlanningContext context,
-      BoundQuery query) {
+      BoundQuery query,
+      Function<GraphRequest, PlannedGraph> graphPlanner) {
     boolean isAdaptive = Objects.requireNonNullElse(request.isAdaptive(), true);
     PlannerSettings settings =
         new PlannerSettings(
             createSizing(request), singleBatchLimitBytes, isAdaptive, request.splitInput(), null);
-    GraphPlanner planner = new GraphPlanner(context, settings, query);
     PlannedGraph graph =
         request.mode() == WriteMode.MERGE
             ? new ChangeWriterPlanner(context, settings.sizing(), layout)
-                .planWriter(planner.planGraph(FileLayout.createAbsent()))
-            : planner.planGraph(layout);
+                .planWriter(
+                    new GraphPlanner(context, settings, query).planGraph(FileLayout.createAbsent()))
+            : graphPlanner.apply(new GraphRequest(context, settings, query, layout));
 
     QueryPlan plan =
         new QueryPlan(

@@ -13,6 +13,7 @@ import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.input.text.TextOptions;
+import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -170,6 +172,15 @@ public final class QueryOptions {
           "How to read an input of JSON lines: type.COLUMN, encoding, filename-column or error-column. Repeatable.")
   private List<String> jsonOptions = new ArrayList<>();
 
+  @Option(
+      names = "--incremental",
+      arity = "0..1",
+      fallbackValue = "automatic",
+      paramLabel = "required",
+      description =
+          "With --mode overwrite: publishes the rows of a full run, and recomputes only what the inputs' changes affect, where that is cheaper. With =required, exits 2 instead of recomputing an existing table in full.")
+  private @Nullable String incremental;
+
   @Mixin private ParameterOption parameters;
 
   /** Validates the options, and prints the job id if it generates one. */
@@ -193,11 +204,23 @@ public final class QueryOptions {
         .withCsvOptions(TextOptions.groupByInput(csvOptions, locations.keySet()))
         .withJsonOptions(TextOptions.groupByInput(jsonOptions, locations.keySet()))
         .withParameters(parameters.getValues())
+        .withIncremental(parseIncremental())
         .withProperties(getProperties())
         .withTargetFileSizeBytes(
             targetFileSize == null
                 ? QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES
                 : Units.parseSize("--target-file-size", targetFileSize));
+  }
+
+  private @Nullable IncrementalMode parseIncremental() {
+    if (incremental != null && !incremental.matches("automatic|required")) {
+      throw StagewriteException.ofInvalidInput(
+          "--incremental=%s is invalid: expected --incremental or --incremental=required",
+          incremental);
+    }
+    return incremental == null
+        ? null
+        : IncrementalMode.valueOf(incremental.toUpperCase(Locale.ROOT));
   }
 
   /** Returns the locations of the {@code --input} arguments by name. */
@@ -261,6 +284,7 @@ public final class QueryOptions {
         || !jsonOptions.isEmpty()
         || !parameters.getValues().isEmpty()
         || !sortBy.isEmpty()
+        || incremental != null
         || !timeZone.equals(QueryRequest.DEFAULT_TIME_ZONE);
   }
 

@@ -146,6 +146,20 @@ public record JobDefinition(
         rewrite);
   }
 
+  /** Returns a copy with other stages, which {@code newProducer} describes. */
+  public JobDefinition withStages(List<StageDefinition> newStages, JsonNode newProducer) {
+    return new JobDefinition(
+        mode,
+        definition,
+        readsTable,
+        isDeterministic,
+        newStages,
+        newProducer,
+        attachments,
+        properties,
+        rewrite);
+  }
+
   /** Returns the batch descriptions of all stages. */
   public List<?> batchInputs() {
     return stages.stream().flatMap(stage -> stage.batchInputs().stream()).toList();

@@ -3,7 +3,6 @@ package dev.stagewrite.planner.adaptive;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
-import dev.stagewrite.plan.JoinFilter;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.RangePartitioning;
 import dev.stagewrite.plan.ReadMode;
@@ -106,12 +105,7 @@ record MergeStages(QueryPlan plan, List<List<BatchDescription>> scanBatches) {
     ScanSource scan = (ScanSource) source;
     return scan.withJoinFilters(
         scan.joinFilters().stream()
-            .map(
-                filter ->
-                    new JoinFilter(
-                        filter.column(),
-                        filter.keysSql(),
-                        renumberSources(filter.sources(), newIndexes)))
+            .map(filter -> filter.withSources(renumberSources(filter.sources(), newIndexes)))
             .toList(),
         scan.keyColumns());
   }

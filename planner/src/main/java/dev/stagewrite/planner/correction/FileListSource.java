@@ -8,7 +8,7 @@ import dev.stagewrite.planner.source.InputSource;
 import java.util.List;
 
 /** An input of files that are already selected. */
-record FileListSource(PinnedInput input) implements InputSource {
+public record FileListSource(PinnedInput input) implements InputSource {
   @Override
   public List<Column> getColumns() {
     return input.columns();

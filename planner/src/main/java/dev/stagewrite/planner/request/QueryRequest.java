@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param csvOptions the {@code KEY=VALUE} options of CSV inputs, by input name
  * @param jsonOptions the {@code KEY=VALUE} options of JSON inputs, by input name
  * @param parameters the text of each {@code $NAME} in the SQL, the condition and the checks
+ * @param incremental present if an overwrite recomputes only what the changes of its inputs affect
  * @param inspection present if the request only reads its table
  */
 public record QueryRequest(
@@ -69,6 +70,7 @@ public record QueryRequest(
     Map<String, List<String>> csvOptions,
     Map<String, List<String>> jsonOptions,
     Map<String, String> parameters,
+    @Nullable IncrementalMode incremental,
     @Nullable Inspection inspection) {
   /** The default of {@code timeZone}. */
   public static final String DEFAULT_TIME_ZONE = "UTC";
@@ -143,6 +145,7 @@ public record QueryRequest(
         Map.of(),
         Map.of(),
         Map.of(),
+        null,
         null);
   }
 
@@ -180,6 +183,11 @@ public record QueryRequest(
     return copyWith(options -> options.inspection = value);
   }
 
+  /** Returns a copy with another {@code incremental}. */
+  public QueryRequest withIncremental(@Nullable IncrementalMode value) {
+    return copyWith(options -> options.incremental = value);
+  }
+
   /** Returns a copy with other {@code parameters}. */
   public QueryRequest withParameters(Map<String, String> value) {
     return copyWith(options -> options.parameters = value);
@@ -205,6 +213,10 @@ public record QueryRequest(
    * does. Refuses {@code sql} in a mode that would ignore it.
    */
   public void checkMode() {
+    if (incremental != null && mode != WriteMode.OVERWRITE) {
+      throw StagewriteException.ofInvalidInput(
+          "--incremental requires --mode overwrite without --where");
+    }
     if ((mode == WriteMode.DELETE || mode == WriteMode.COMPACT) && !sql.isBlank()) {
       throw StagewriteException.ofInvalidInput(
           "Mode %s takes no sql; select its rows with where", mode.getOptionValue());
@@ -311,6 +323,7 @@ public record QueryRequest(
     private Map<String, List<String>> csvOptions = csvOptions();
     private Map<String, List<String>> jsonOptions = jsonOptions();
     private Map<String, String> parameters = parameters();
+    private @Nullable IncrementalMode incremental = incremental();
     private WriteMode mode = mode();
     private List<String> partitionBy = partitionBy();
     private boolean isUnpartitioned = isUnpartitioned();
@@ -348,6 +361,7 @@ public record QueryRequest(
           csvOptions,
           jsonOptions,
           parameters,
+          incremental,
           inspection);
     }
   }
@@ -386,6 +400,10 @@ public record QueryRequest(
     csvOptions.forEach((name, values) -> options.put("csv-option " + name, encodeOption(values)));
     jsonOptions.forEach((name, values) -> options.put("json-option " + name, encodeOption(values)));
     parameters.forEach((name, value) -> options.put("parameter " + name, value));
+    if (incremental != null) {
+      // A job that REQUIRED refused may be submitted again without it.
+      options.put("incremental", "true");
+    }
     if (sortBy != null) {
       options.put("sort-by", sortBy);
     }

@@ -201,7 +201,16 @@ public final class IcebergSource implements InputSource {
     return inputsByFilters.computeIfAbsent(List.copyOf(filters), this::readInput);
   }
 
-  @Nullable Long getSnapshotId() {
+  TableMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Opens another snapshot of the table with the same schema. */
+  IcebergSource openSnapshot(Snapshot other) {
+    return new IcebergSource(environment, name, location, metadata, other, schema);
+  }
+
+  public @Nullable Long getSnapshotId() {
     return snapshot == null ? null : snapshot.snapshotId();
   }
 

@@ -1,5 +1,7 @@
 package dev.stagewrite.query.inspect;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
@@ -16,6 +18,7 @@ import dev.stagewrite.input.fetch.FetchedInput;
 import dev.stagewrite.input.fetch.InputFetcher;
 import dev.stagewrite.parquet.ParquetFooter;
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.planner.refresh.RefreshRecord;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.planner.source.UnprunedInputs;
 import dev.stagewrite.sql.analysis.AnalysisContext;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -68,10 +72,34 @@ final class QueryRerun {
           "Job '%s' has mode %s, and no query to run again", job.getId(), mode.getOptionValue());
     }
     QueryPlan plan = QueryPlan.of(job);
-    return DeepQueries.runTask(plan.sql(), () -> runQuery(job, plan, columns));
+    if (mode == WriteMode.REFRESH) {
+      // The stages of a refresh read other inputs and columns than its query does.
+      RefreshRecord record =
+          RefreshRecord.find(job)
+              .orElseThrow(
+                  () ->
+                      StagewriteException.ofInvalidInput(
+                          "Job '%s' has lost its refresh record", job.getId()));
+      return DeepQueries.runTask(
+          plan.sql(),
+          () ->
+              runQuery(
+                  job,
+                  plan,
+                  record.inputs(),
+                  input -> requireNonNull(record.columnsRead().get(input.name())),
+                  columns));
+    }
+    return DeepQueries.runTask(
+        plan.sql(), () -> runQuery(job, plan, plan.readInputs(job), plan::getColumnsRead, columns));
   }
 
-  private static Result runQuery(Job job, QueryPlan plan, List<Column> columns) {
+  private static Result runQuery(
+      Job job,
+      QueryPlan plan,
+      List<PinnedInput> plannedInputs,
+      Function<PinnedInput, Set<String>> getColumnsRead,
+      List<Column> columns) {
     UnprunedInputs unprunedInputs = new UnprunedInputs(job);
     InputFetcher fetcher =
         new InputFetcher(job.getTable().getEnvironment(), ScratchDirectory.getDefaultRoot());
@@ -82,7 +110,7 @@ final class QueryRerun {
                 AggregateOrderGuard.limitThreads(
                     EngineSettings.ofAllCores(ScratchDirectory.getDefaultRoot()), plan.sql()))) {
       Map<String, List<Column>> schemas =
-          plan.inputs().stream().collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns));
+          plannedInputs.stream().collect(Collectors.toMap(PinnedInput::name, PinnedInput::columns));
       String sql = RewritePipeline.rewriteSql(engine, plan.sql(), schemas);
       List<String> undeterminedOperators =
           AnalysisContext.useEmptyTables(
@@ -91,7 +119,7 @@ final class QueryRerun {
               schemas,
               context -> UndeterminedOperators.listOperators(engine, context.getSql()));
       sql = UndividedQueries.restoreOrder(engine, sql, schemas);
-      for (PinnedInput plannedInput : plan.readInputs(job)) {
+      for (PinnedInput plannedInput : plannedInputs) {
         Optional<InputSource> source = unprunedInputs.openInput(plannedInput.name());
         PinnedInput input =
             source
@@ -100,7 +128,7 @@ final class QueryRerun {
         Set<String> columnNames = new HashSet<>(input.listColumnNames());
         if (input.textFormat() != null) {
           // A value need not fit the type of a column that the job did not read.
-          columnNames.retainAll(plan.getColumnsRead(plannedInput));
+          columnNames.retainAll(getColumnsRead.apply(plannedInput));
         }
         source.ifPresent(opened -> columnNames.removeIf(name -> !isReadable(opened, name)));
         inputs.add(

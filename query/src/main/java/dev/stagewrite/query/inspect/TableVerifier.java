@@ -3,6 +3,7 @@ package dev.stagewrite.query.inspect;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.SnapshotChecker;
@@ -56,7 +57,7 @@ public final class TableVerifier {
    * report.
    *
    * @param shouldRerun also runs the unsplit query of the version's job over its pinned inputs, and
-   *     compares the result with the rows that this job wrote
+   *     compares the result with the rows that this job wrote, or for a refresh with all rows
    */
   public VerificationReport verifyTable(
       Location location, @Nullable Long version, boolean shouldRerun) {
@@ -75,10 +76,11 @@ public final class TableVerifier {
     }
     Schema schema = IcebergSource.getSchema(head.metadata(), snapshot);
     // First, so that a job without a query or with changed inputs fails before the table is read.
+    Job rerunJob = shouldRerun ? Job.load(table, jobId) : null;
     QueryRerun.Result rerunResult =
-        shouldRerun
+        rerunJob != null
             ? QueryRerun.rerunQuery(
-                Job.load(table, jobId),
+                rerunJob,
                 PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()).columns())
             : null;
 
@@ -122,21 +124,6 @@ public final class TableVerifier {
               + "; the snapshot states "
               + recordedRowCount);
     }
-    VerificationReport.Rerun rerun =
-        rerunResult == null ? null : rerunResult.compareRows(jobId, jobRows, areFilesIntact);
-    if (areFilesIntact
-        && rerun != null
-        && rerun.outcome() == VerificationReport.RerunOutcome.MISMATCH) {
-      problems.add(
-          String.format(
-              Locale.ROOT,
-              "Job '%s' published rowCount=%d and rowChecksum=%s; its unsplit query gives rowCount=%d and rowChecksum=%s",
-              jobId,
-              jobRows.rowCount(),
-              jobRows.formatHashSum(),
-              rerun.rowCount(),
-              rerun.rowChecksum()));
-    }
     RowChecksum liveRows =
         areFilesIntact
                 && !snapshot
@@ -145,6 +132,17 @@ public final class TableVerifier {
                     .equals("0")
             ? subtractDeletedRows(allRows, table, head, snapshot, problems::add)
             : allRows;
+    if (rerunJob != null && rerunJob.getPlan().mode() == WriteMode.REFRESH) {
+      // The query of a refresh defines the rows that it kept as well.
+      jobRows = liveRows;
+    }
+    VerificationReport.Rerun rerun =
+        rerunResult == null ? null : rerunResult.compareRows(jobId, jobRows, areFilesIntact);
+    if (areFilesIntact
+        && rerun != null
+        && rerun.outcome() == VerificationReport.RerunOutcome.MISMATCH) {
+      problems.add(describeMismatch(jobRows, rerun));
+    }
     summary = summary.mergeSummary(VerificationSummary.ofProblems(problems));
     return new VerificationReport(
         location,
@@ -156,6 +154,17 @@ public final class TableVerifier {
         rerun,
         summary.problemCount(),
         summary.problems());
+  }
+
+  private static String describeMismatch(RowChecksum jobRows, VerificationReport.Rerun rerun) {
+    return String.format(
+        Locale.ROOT,
+        "Job '%s' published rowCount=%d and rowChecksum=%s; its unsplit query gives rowCount=%d and rowChecksum=%s",
+        rerun.jobId(),
+        jobRows.rowCount(),
+        jobRows.formatHashSum(),
+        rerun.rowCount(),
+        rerun.rowChecksum());
   }
 
   /** Reads each data file that has delete files with and without them. */

@@ -1,0 +1,214 @@
+package dev.stagewrite.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.TableIdentity;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.input.InputFile;
+import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.parquet.predicate.ValueRange;
+import dev.stagewrite.plan.JoinFilter;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.ScanSource;
+import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.StageSource;
+import dev.stagewrite.planner.correction.FileListSource;
+import dev.stagewrite.planner.estimate.InputSampler;
+import dev.stagewrite.planner.refresh.DerivedScan;
+import dev.stagewrite.planner.refresh.RangeFilter;
+import dev.stagewrite.planner.refresh.RefreshPlan;
+import dev.stagewrite.planner.source.FileBucket;
+import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.sql.relation.SharedQuery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Gives the stage planner an input for each derived scan of a refresh, and then attaches their
+ * range filters to the planned stages.
+ */
+final class RefreshSources {
+  private final RefreshPlan plan;
+  private final Map<String, PlanningInput> inputs;
+  private final Map<String, Integer> stageIndexes = new HashMap<>();
+
+  /** An input under the name of one derived scan, by which that scan is found in the stages. */
+  private record RenamedSource(InputSource source, String name) implements InputSource {
+    @Override
+    public List<Column> getColumns() {
+      return source.getColumns();
+    }
+
+    @Override
+    public long sumSizeBytes() {
+      return source.sumSizeBytes();
+    }
+
+    @Override
+    public List<String> getPartitionColumns() {
+      return source.getPartitionColumns();
+    }
+
+    @Override
+    public boolean isTable(TableIdentity table) {
+      return source.isTable(table);
+    }
+
+    @Override
+    public PinnedInput pinInput(List<InputFilter> filters) {
+      return source.pinInput(filters).withName(name);
+    }
+
+    @Override
+    public Optional<FileBucket> findBucket(InputFile file, String column) {
+      return source.findBucket(file, column);
+    }
+
+    @Override
+    public Function<Location, ValueRange> readIntegerRanges(String columnName) {
+      return source.readIntegerRanges(columnName);
+    }
+  }
+
+  RefreshSources(
+      Environment environment, RefreshPlan plan, Map<String, PlanningInput> queryInputs) {
+    this.plan = plan;
+    this.inputs = new TreeMap<>(queryInputs);
+    plan.derivedScans()
+        .forEach(
+            (name, scan) -> {
+              PinnedInput files = scan.files();
+              PlanningInput input =
+                  files == null
+                      ? requireNonNull(queryInputs.get(scan.inputName()))
+                      : inputs.computeIfAbsent(
+                          files.name(),
+                          unused ->
+                              new PlanningInput(
+                                  new FileListSource(files),
+                                  files,
+                                  InputSampler.estimateInput(environment, files)));
+              inputs.put(
+                  name,
+                  new PlanningInput(
+                      new RenamedSource(input.source(), name),
+                      input.allFiles().withName(name),
+                      input.estimate()));
+            });
+  }
+
+  /** Returns the inputs for the stage planner. */
+  Map<String, PlanningInput> getInputs() {
+    return inputs;
+  }
+
+  /** Returns the inputs of the stored plan. */
+  List<PlanningInput> listStoredInputs() {
+    return inputs.entrySet().stream()
+        .filter(input -> !plan.derivedScans().containsKey(input.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /**
+   * Returns the queries that need a stage although no operator may read them, each after its
+   * sources.
+   */
+  List<SharedQuery> listSideQueries() {
+    List<SharedQuery> queries = new ArrayList<>();
+    plan.derivedScans().values().stream()
+        .filter(scan -> scan.filter() != null)
+        .forEach(scan -> queries.add(requireNonNull(scan.filter()).getRanges()));
+    queries.add(plan.keys());
+    Optional.ofNullable(plan.baseFilter()).ifPresent(filter -> queries.add(filter.getRanges()));
+    Set<String> names = new HashSet<>();
+    return queries.stream().filter(query -> names.add(query.name())).toList();
+  }
+
+  /**
+   * Notes the stages of {@link #listSideQueries}, and removes them from the sources of the last
+   * stage.
+   */
+  PlannedGraph removeSideSources(PlannedGraph graph) {
+    List<StagePlan> stages = new ArrayList<>(graph.stages());
+    StagePlan last = stages.remove(stages.size() - 1);
+    Set<String> names =
+        listSideQueries().stream().map(SharedQuery::name).collect(Collectors.toSet());
+    last.listExchanges().stream()
+        .filter(source -> names.contains(source.viewName()))
+        .forEach(source -> stageIndexes.put(source.viewName(), source.producerStage()));
+    stages.add(
+        last.withSources(
+            last.sources().stream().filter(source -> !names.contains(source.viewName())).toList()));
+    return new PlannedGraph(stages, graph.batches());
+  }
+
+  /** Returns {@code graph} with the filters and the stored input names of the derived scans. */
+  PlannedGraph attachFilters(PlannedGraph graph) {
+    return new PlannedGraph(
+        graph.stages().stream().map(this::attachFilters).toList(), graph.batches());
+  }
+
+  private StagePlan attachFilters(StagePlan stage) {
+    List<StageSource> sources = new ArrayList<>();
+    Set<StageSource> rangeSources = new LinkedHashSet<>();
+    for (StageSource source : stage.sources()) {
+      if (source instanceof ScanSource scan && plan.derivedScans().containsKey(scan.inputName())) {
+        RangeFilter filter = plan.derivedScans().get(scan.inputName()).filter();
+        List<JoinFilter> filters = new ArrayList<>(scan.joinFilters());
+        if (filter != null && scan.mode() == ReadMode.SPLIT) {
+          JoinFilter stored = filter.toJoinFilter(getStageIndex(filter.getRanges()));
+          filters.add(stored);
+          rangeSources.addAll(stored.sources());
+        }
+        sources.add(scan.withJoinFilters(filters, scan.keyColumns()));
+      } else {
+        sources.add(source);
+      }
+    }
+    sources.addAll(rangeSources);
+    return stage.withSources(restoreNames(sources));
+  }
+
+  private List<StageSource> restoreNames(List<StageSource> sources) {
+    return sources.stream()
+        .map(source -> source instanceof ScanSource scan ? restoreName(scan) : source)
+        .toList();
+  }
+
+  private StageSource restoreName(ScanSource scan) {
+    DerivedScan derived = plan.derivedScans().get(scan.inputName());
+    return new ScanSource(
+            scan.viewName(),
+            derived == null ? scan.inputName() : derived.getStoredName(),
+            scan.mode(),
+            scan.columns(),
+            scan.filters(),
+            scan.files(),
+            scan.enumCandidates())
+        .withJoinFilters(
+            scan.joinFilters().stream()
+                .map(filter -> filter.withSources(restoreNames(filter.sources())))
+                .toList(),
+            scan.keyColumns());
+  }
+
+  /**
+   * Returns the index that the stage of one of {@link #listSideQueries} has in the planned graph.
+   */
+  int getStageIndex(SharedQuery query) {
+    return requireNonNull(stageIndexes.get(query.name()));
+  }
+}

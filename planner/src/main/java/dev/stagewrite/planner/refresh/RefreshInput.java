@@ -1,0 +1,18 @@
+package dev.stagewrite.planner.refresh;
+
+import dev.stagewrite.planner.estimate.Estimate;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * An input of a refreshed query.
+ *
+ * @param estimate that of all current files
+ * @param measureFilteredBytes returns the size of the files that conditions on its columns keep
+ */
+public record RefreshInput(
+    FileChanges changes,
+    Estimate estimate,
+    Clustering clustering,
+    ToLongFunction<List<SqlExpression>> measureFilteredBytes) {}

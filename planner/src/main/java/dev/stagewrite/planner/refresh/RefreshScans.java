@@ -1,0 +1,255 @@
+package dev.stagewrite.planner.refresh;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.planner.estimate.Estimate;
+import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.relation.Filter;
+import dev.stagewrite.sql.relation.Operator;
+import dev.stagewrite.sql.relation.Project;
+import dev.stagewrite.sql.relation.Scan;
+import dev.stagewrite.sql.relation.SharedQuery;
+import dev.stagewrite.sql.relation.SharedReference;
+import dev.stagewrite.sql.relation.SyntaxTrees;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/**
+ * Creates the derived scans and the key sets of one candidate plan, and estimates what they read.
+ */
+final class RefreshScans {
+  /** Cancelling a quarter of a full run's bytes took 68% of its processor time. */
+  private static final int CANCELLATION_COST_FACTOR = 4;
+
+  /** The assumed span of a timestamp column, by which a period such as a month is divided. */
+  private static final double HISTORY_DAYS = 365;
+
+  /** Skipping a smaller share of a full run's bytes is not worth two more stages. */
+  private static final double NEGLIGIBLE_FRACTION = 0.02;
+
+  final ExpressionFactory factory;
+  final ColumnTypes types;
+  final boolean isUtc;
+  private final Map<String, RefreshInput> inputs;
+  private final Map<String, DerivedScan> derivedScans = new LinkedHashMap<>();
+
+  /** The share of its input that the filters of a scan of the query keep, by the scan's columns. */
+  private final Map<String, Double> filteredFractions = new HashMap<>();
+
+  RefreshScans(
+      ExpressionFactory factory,
+      ColumnTypes types,
+      boolean isUtc,
+      Map<String, RefreshInput> inputs,
+      Operator root) {
+    this.factory = factory;
+    this.types = types;
+    this.isUtc = isUtc;
+    this.inputs = inputs;
+    // A longer pipeline follows its parts, and replaces their entries.
+    for (Operator filter :
+        root.streamOperators()
+            .filter(Filter.class::isInstance)
+            .filter(Operators::isPipeline)
+            .toList()) {
+      double fraction = measureFilteredFraction(filter);
+      Operators.getScan(filter)
+          .listColumns()
+          .forEach(column -> filteredFractions.put(column, fraction));
+    }
+  }
+
+  private double measureFilteredFraction(Operator pipeline) {
+    Scan scan = Operators.getScan(pipeline);
+    Map<String, String> sourceColumns = new HashMap<>(scan.sourceColumns());
+    List<SqlExpression> conditions = new ArrayList<>();
+    for (Operator operator : pipeline.streamOperators().toList()) {
+      if (operator instanceof Project project) {
+        project
+            .listCopiedColumns()
+            .forEach(
+                (name, oldName) ->
+                    Optional.ofNullable(sourceColumns.get(oldName))
+                        .ifPresent(source -> sourceColumns.put(name, source)));
+      } else if (operator instanceof Filter filter) {
+        filter.conditions().stream()
+            .filter(condition -> sourceColumns.keySet().containsAll(condition.getColumns()))
+            .flatMap(condition -> condition.findTree(SqlExpression.class).stream())
+            .forEach(tree -> conditions.add(SyntaxTrees.renameColumns(tree, sourceColumns)));
+      }
+    }
+    RefreshInput input = getInput(scan);
+    return (double) input.measureFilteredBytes().applyAsLong(conditions) / getSizeBytes(input);
+  }
+
+  private static double getSizeBytes(RefreshInput input) {
+    return (double) Math.max(1, input.changes().sizeBytes());
+  }
+
+  /**
+   * Returns the derived scans that {@code root} needs. Each follows those that compute its filter.
+   */
+  Map<String, DerivedScan> listDerivedScans(Operator root) {
+    Map<String, DerivedScan> needed = new LinkedHashMap<>(derivedScans);
+    needed
+        .keySet()
+        .retainAll(listScans(root).stream().map(Scan::sourceName).collect(Collectors.toSet()));
+    return needed;
+  }
+
+  /** Returns {@code pipeline}, whose filters are not those of the query, over the current files. */
+  Operator scanFilteredFiles(Operator pipeline) {
+    return addScan(
+        pipeline,
+        new DerivedScan(
+            Operators.getScan(pipeline).sourceName(),
+            null,
+            null,
+            measureFilteredFraction(pipeline)));
+  }
+
+  FileChanges getChanges(Scan scan) {
+    return getInput(scan).changes();
+  }
+
+  private DerivedScan describeScan(Scan scan) {
+    DerivedScan derived = derivedScans.get(scan.sourceName());
+    return derived != null
+        ? derived
+        : new DerivedScan(
+            scan.sourceName(),
+            null,
+            null,
+            scan.listColumns().stream()
+                .mapToDouble(column -> filteredFractions.getOrDefault(column, 1.0))
+                .max()
+                .orElse(1));
+  }
+
+  private RefreshInput getInput(Scan scan) {
+    return requireNonNull(inputs.get(describeScan(scan).inputName()));
+  }
+
+  /** Returns {@code pipeline} over {@code files}, or empty if there is no file. */
+  Optional<Operator> scanFiles(Operator pipeline, PinnedInput files) {
+    Scan scan = Operators.getScan(pipeline);
+    double fraction = (double) files.sumSizeBytes() / getSizeBytes(getInput(scan));
+    return files.files().isEmpty()
+        ? Optional.empty()
+        : Optional.of(addScan(pipeline, new DerivedScan(scan.sourceName(), files, null, fraction)));
+  }
+
+  /**
+   * Returns {@code pipeline} over a scan that may skip the rows in which {@code term} is not a key.
+   */
+  Operator filterScan(Operator pipeline, KeySet keys, KeyTerm term) {
+    Scan scan = Operators.getScan(pipeline);
+    String column = term.findOnlyColumn().orElse(null);
+    if (column == null
+        || !KeySet.hasBounds(types.getType(column))
+        || derivedScans.containsKey(scan.sourceName())) {
+      return pipeline;
+    }
+    Column scanned =
+        new Column(requireNonNull(scan.sourceColumns().get(column)), types.getType(column));
+    RefreshInput input = getInput(scan);
+    double fraction =
+        combineFractions(
+            keys.fraction() + (term.daysBefore() + term.daysAfter()) / HISTORY_DAYS,
+            input.clustering().estimateOverlap(scanned.name()));
+    return addScan(
+        pipeline,
+        new DerivedScan(
+            scan.sourceName(),
+            null,
+            new RangeFilter(keys, scanned, term),
+            Math.min(describeScan(scan).fraction(), fraction)));
+  }
+
+  /** Returns the share of an input that lies in either of two independent parts. */
+  static double combineFractions(double first, double second) {
+    return 1 - (1 - Math.min(1, first)) * (1 - second);
+  }
+
+  private Operator addScan(Operator pipeline, DerivedScan derived) {
+    String name = factory.createName("derived");
+    derivedScans.put(name, derived);
+    return Operators.replaceSource(pipeline, name);
+  }
+
+  KeySet createKeySet(Operator rows, String column) {
+    Map<String, Double> fractions = new HashMap<>();
+    for (Scan scan : listScans(rows)) {
+      DerivedScan derived = describeScan(scan);
+      fractions.merge(derived.inputName(), Math.min(1, derived.fraction()), Math::max);
+    }
+    double readBytes = 0;
+    double totalBytes = 1;
+    for (Map.Entry<String, Double> entry : fractions.entrySet()) {
+      double sizeBytes = getSizeBytes(requireNonNull(inputs.get(entry.getKey())));
+      readBytes += entry.getValue() * sizeBytes;
+      totalBytes += sizeBytes;
+    }
+    return KeySet.of(factory, rows, column, types.getType(column), readBytes / totalBytes);
+  }
+
+  /** Returns whether {@code operator} reads so little that restricting it gains nothing. */
+  boolean isNegligible(Operator operator) {
+    return listScans(operator).stream()
+            .map(this::getInput)
+            .mapToDouble(RefreshScans::getSizeBytes)
+            .sum()
+        <= NEGLIGIBLE_FRACTION
+            * inputs.values().stream().mapToDouble(RefreshScans::getSizeBytes).sum();
+  }
+
+  /** Returns the expected number of bytes that {@code root} reads, weighted by their cost. */
+  double estimateCost(Operator root) {
+    double cost = 0;
+    for (Scan scan : listScans(root)) {
+      DerivedScan derived = describeScan(scan);
+      RefreshInput input = getInput(scan);
+      Estimate estimate = input.estimate();
+      double allColumnBytes = estimate.getStoredBytes(input.changes().added().listColumnNames());
+      double columnFraction =
+          allColumnBytes > 0
+              ? estimate.getStoredBytes(scan.sourceColumns().values()) / allColumnBytes
+              : 1;
+      cost +=
+          derived.fraction()
+              * getSizeBytes(input)
+              * columnFraction
+              * (derived.files() != null && input.changes().hasBothKinds()
+                  ? CANCELLATION_COST_FACTOR
+                  : 1);
+    }
+    return cost;
+  }
+
+  private static List<Scan> listScans(Operator root) {
+    return SharedReference.listAllOperators(root).stream()
+        .filter(Scan.class::isInstance)
+        .map(Scan.class::cast)
+        .toList();
+  }
+
+  /** Returns a query that one stage computes for all its references. */
+  SharedQuery shareRows(Operator rows) {
+    return new SharedQuery(factory.createName("shared"), rows, false);
+  }
+
+  /** Returns a new column with the type of {@code column}. */
+  String createColumnLike(String column) {
+    String newColumn = factory.createColumn();
+    types.copyType(newColumn, column);
+    return newColumn;
+  }
+}
