@@ -3,12 +3,10 @@ package dev.stagewrite.core.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ObjectStore.Depth;
-import dev.stagewrite.core.testing.InMemoryObjectStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -71,7 +69,7 @@ public abstract class ObjectStoreContract {
 
   @Test
   void reportsTheAgeOfAnObject() {
-    assumeFalse(getStore() instanceof InMemoryObjectStore, "The store has no clock");
+
     Instant start = Instant.now();
     putText("object", "text", WriteCondition.NONE);
     Duration age = getStore().findObjectAge(getRoot().resolve("object")).orElseThrow();

@@ -81,6 +81,9 @@ final class IdentityResolver {
                         if (result.failed()) {
                           problem = "cannot join the store: " + result.cause().getMessage();
                         }
+                        if (directory.hasStoreId()) {
+                          return;
+                        }
                         long delayMillis =
                             findProblem().isPresent() ? EMPTY_POLL_MILLIS : UPGRADE_POLL_MILLIS;
                         context.owner().setTimer(delayMillis, timer -> startPolling());
