@@ -271,4 +271,13 @@ public final class Engine implements AutoCloseable {
       throw toException(e);
     }
   }
+
+  /** Runs a statement that writes rows, and returns their count. */
+  public long executeUpdate(String sql) {
+    try (Statement statement = getConnection().createStatement()) {
+      return statement.executeLargeUpdate(sql);
+    } catch (SQLException e) {
+      throw toException(e);
+    }
+  }
 }

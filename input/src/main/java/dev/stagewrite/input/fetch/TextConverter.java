@@ -23,8 +23,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -174,15 +172,10 @@ final class TextConverter {
     }
     flushRows();
     Path parquetPath = engine.getDirectory().resolve("rows.parquet");
-    long rowCount;
-    try (Statement statement = engine.getConnection().createStatement()) {
-      rowCount =
-          statement.executeLargeUpdate(
-              "COPY (%s) TO %s (FORMAT parquet, COMPRESSION uncompressed, WRITE_BLOOM_FILTER false)"
-                  .formatted(formatSelect(), Sql.quoteLiteral(parquetPath)));
-    } catch (SQLException e) {
-      throw Engine.toException(e);
-    }
+    long rowCount =
+        engine.executeUpdate(
+            "COPY (%s) TO %s (FORMAT parquet, COMPRESSION uncompressed, WRITE_BLOOM_FILTER false)"
+                .formatted(formatSelect(), Sql.quoteLiteral(parquetPath)));
     if (rowCount != chunkRowCount) {
       throw new IllegalStateException(
           "DuckDB parsed %d rows of input '%s'; expected %d"
