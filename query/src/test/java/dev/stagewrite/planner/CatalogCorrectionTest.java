@@ -57,6 +57,31 @@ class CatalogCorrectionTest {
   private Environment environment;
 
   @Test
+  void appendsOnlyBytesOfItsLengthToAFixedColumn() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      createTable(catalog).updateSchema().addColumn("digest", Types.FixedType.ofLength(4)).commit();
+      String sql = "SELECT 1 AS id, 0 AS amount, '%s'::BLOB AS digest";
+
+      runJob(
+          QueryRequest.of("fits", LOCATION, sql.formatted("abcd"), Map.of())
+              .withMode(WriteMode.APPEND));
+
+      assertFailure(
+          () ->
+              runJob(
+                  QueryRequest.of("short", LOCATION, sql.formatted("abc"), Map.of())
+                      .withMode(WriteMode.APPEND)),
+          ErrorCode.DATA_ERROR,
+          "digest");
+      assertThat(
+              new TableQuery(environment)
+                  .runQuery(LOCATION, null, "SELECT decode(digest) AS text FROM t")
+                  .rows())
+          .containsExactly(Map.of("text", "abcd"));
+    }
+  }
+
+  @Test
   void appliesDeleteFilesOfAnotherEngine() throws Exception {
     try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
       Table table = createTable(catalog);

@@ -47,7 +47,9 @@ import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,30 +199,59 @@ public final class CatalogClient {
   public boolean createTable(
       Location table, PartitionSpec spec, Map<String, String> tableProperties) {
     TableIdentifier identifier = toIdentifier(table);
-    CreateTableRequest request =
+    CreateTableRequest.Builder request =
         CreateTableRequest.builder()
             .withName(identifier.name())
             .withSchema(spec.schema())
             .withPartitionSpec(spec)
-            .setProperties(new HashMap<>(tableProperties))
-            .build();
+            .setProperties(new HashMap<>(tableProperties));
     return sendRequest(
         table,
         target -> {
           try {
-            target
-                .client()
-                .post(
-                    target.paths().tables(identifier.namespace()),
-                    request,
-                    LoadTableResponse.class,
-                    Map.of(),
-                    new TableErrorHandler(ErrorHandlers.createTableErrorHandler()));
-            return true;
-          } catch (AlreadyExistsException e) {
-            return false;
+            return postTable(target, identifier, request.build());
+          } catch (BadRequestException e) {
+            // AWS Glue assigns no location. Other catalogs must stay free to choose theirs.
+            String directory =
+                target
+                    .client()
+                    .get(
+                        target.paths().namespace(identifier.namespace()),
+                        GetNamespaceResponse.class,
+                        Map.of(),
+                        ErrorHandlers.namespaceErrorHandler())
+                    .properties()
+                    .get("location");
+            if (directory == null) {
+              throw e;
+            }
+            return postTable(
+                target,
+                identifier,
+                request
+                    .withLocation(
+                        LocationUtil.stripTrailingSlash(directory) + "/" + identifier.name())
+                    .build());
           }
         });
+  }
+
+  private static boolean postTable(
+      Connection target, TableIdentifier identifier, CreateTableRequest request) {
+
+    try {
+      target
+          .client()
+          .post(
+              target.paths().tables(identifier.namespace()),
+              request,
+              LoadTableResponse.class,
+              Map.of(),
+              new TableErrorHandler(ErrorHandlers.createTableErrorHandler()));
+      return true;
+    } catch (AlreadyExistsException e) {
+      return false;
+    }
   }
 
   /**

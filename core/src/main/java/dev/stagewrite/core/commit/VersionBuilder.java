@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.AnchorSnapshot;
 import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.ManifestListEncoder;
@@ -109,11 +110,14 @@ final class VersionBuilder {
             .toResult(job.getId(), version, countRemovedRows(job, ranges, head, balance))
             .withContentDigest(contentDigest);
     Snapshot parent = CommitBase.getParent(job, head);
-    // A catalog accepts a snapshot without a parent under a used sequence number (rule 20).
     Long parentId =
         parent != null
             ? Long.valueOf(parent.snapshotId())
-            : table.isInCatalog() ? Long.valueOf(snapshotId ^ 1) : null;
+            : table.isInCatalog()
+                ? Long.valueOf(
+                    AnchorSnapshot.chooseParentId(
+                        Objects.requireNonNull(head).metadata(), snapshotId))
+                : null;
     List<ManifestDescriptor> allManifests =
         Stream.concat(manifests.stream(), deletes.manifests().stream()).toList();
     if (parent != null && table.isInCatalog()) {

@@ -219,7 +219,8 @@ public final class SchemaAssigner {
       return !isOverwrite
               && (TypeUtil.isPromotionAllowed(output, table.asPrimitiveType())
                   || NumberConverter.needsConversion(output, table)
-                  || differsInTimeUnit(output, table))
+                  || differsInTimeUnit(output, table)
+                  || (output.typeId() == Type.TypeID.BINARY && table.typeId() == Type.TypeID.FIXED))
           ? table
           : null;
     }

@@ -25,9 +25,14 @@ public record RetryPolicy(
     RandomGenerator random) {
   /** Returns a policy in real time with delays from 10 ms to 500 ms. */
   public static RetryPolicy ofTimeout(Duration timeout) {
+    return ofTimeout(timeout, Duration.ofMillis(500));
+  }
+
+  /** Returns a policy in real time with delays from 10 ms to {@code maximumDelay}. */
+  static RetryPolicy ofTimeout(Duration timeout, Duration maximumDelay) {
     return new RetryPolicy(
         Duration.ofMillis(10),
-        Duration.ofMillis(500),
+        maximumDelay,
         timeout,
         System::nanoTime,
         Sleeper.SYSTEM,

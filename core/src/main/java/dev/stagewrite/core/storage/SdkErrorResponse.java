@@ -87,7 +87,14 @@ record SdkErrorResponse(String method, Location location, AwsServiceException ex
       return "; set AWS_REGION=" + bucketRegion;
     }
     if (getStatus() == 403) {
-      return "; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and their permissions";
+      return switch (getCode()) {
+        case "InvalidObjectState" ->
+            "; the object is archived, so restore it or exclude it from the input";
+        case "InvalidAccessKeyId", "SignatureDoesNotMatch" ->
+            "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+        default ->
+            "; check the permissions of AWS_ACCESS_KEY_ID, or for a catalog's table those of the credentials that it vends";
+      };
     }
     return String.valueOf(exception.getMessage()).toLowerCase(Locale.ROOT).contains("checksum")
         ? "; if the store does not support checksum headers, set STAGEWRITE_S3_CHECKSUM=md5"

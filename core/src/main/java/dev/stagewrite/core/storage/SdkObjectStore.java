@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -318,12 +319,24 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
             .encodingType(EncodingType.URL);
     while (true) {
       ListMultipartUploadsResponse page =
-          transport.sendCall(
-              "GET",
-              prefix,
-              (client, configuration) ->
-                  client.listMultipartUploads(
-                      request.overrideConfiguration(configuration).build()));
+          transport
+              .sendCall(
+                  "GET",
+                  prefix,
+                  0,
+                  Set.of(403),
+                  (client, configuration) ->
+                      client.listMultipartUploads(
+                          request.overrideConfiguration(configuration).build()))
+              .orElse(null);
+      if (page == null) {
+        // The credentials that Polaris and Lakekeeper vend lack this permission.
+        LoggerFactory.getLogger(SdkObjectStore.class)
+            .warn(
+                "Incomplete uploads below {} are left to the bucket's lifecycle rule: s3:ListBucketMultipartUploads is denied",
+                prefix);
+        return uploads;
+      }
       page.uploads()
           .forEach(
               upload ->

@@ -9,6 +9,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +46,12 @@ final class SdkTransport implements AutoCloseable {
    */
   private static final long UPLOADED_BYTES_PER_TIMEOUT = 2 << 20;
 
+  /**
+   * S3 answers SlowDown for tens of seconds while it divides a prefix; frequent retries prolong
+   * that.
+   */
+  private static final Duration MAXIMUM_RETRY_DELAY = Duration.ofSeconds(8);
+
   /** One attempt of a request. An {@link IOException} makes it be sent again. */
   interface Call<T> {
     T send(S3Client client, AwsRequestOverrideConfiguration configuration) throws IOException;
@@ -59,7 +66,7 @@ final class SdkTransport implements AutoCloseable {
   SdkTransport(S3Settings settings, SdkOptions options) {
     this.settings = settings;
     this.options = options;
-    retryPolicy = RetryPolicy.ofTimeout(settings.retryTimeout());
+    retryPolicy = RetryPolicy.ofTimeout(settings.retryTimeout(), MAXIMUM_RETRY_DELAY);
     Apache5HttpClient.Builder http =
         Apache5HttpClient.builder()
             .maxConnections(MAXIMUM_CONNECTION_COUNT)

@@ -236,6 +236,13 @@ public final class CatalogPointer implements VersionPointer {
         sendRequest(CatalogRequests.buildFence(head.metadata(), sequenceNumber, environment));
     if (failure.isEmpty()) {
       fencedCommitCount.incrementAndGet();
+    } else if (failure.get().getCode() == ErrorCode.CONFLICT
+        && AnchorSnapshot.findParent(head.metadata()).isEmpty()
+        && createProbe().findRefusalReason(loadHead().metadata()).isEmpty()
+        && !canApply(update, loadHead())) {
+      // The table was replaced by an empty one since the job's probe, and the anchor has used the
+      // number.
+      failedFenceCount.set(0);
     } else if (failedFenceCount.incrementAndGet() % FENCE_LIMIT == 0) {
       throw new StagewriteException(
           ErrorCode.STORE_UNAVAILABLE,
@@ -279,8 +286,11 @@ public final class CatalogPointer implements VersionPointer {
             .anyMatch(entry -> metadata.snapshot(entry.snapshotId()) == null)) {
       return Optional.of("its catalog does not return all snapshots");
     }
-    return new CatalogProbe(environment, this::sendRequest, () -> loadHead().metadata())
-        .findRefusalReason(metadata);
+    return createProbe().findRefusalReason(metadata);
+  }
+
+  private CatalogProbe createProbe() {
+    return new CatalogProbe(environment, this::sendRequest, () -> loadHead().metadata());
   }
 
   private Optional<StagewriteException> sendRequest(UpdateTableRequest request) {

@@ -41,22 +41,26 @@ record CatalogProbe(
           ? Optional.of(UNCHECKED_REASON)
           : Optional.empty();
     }
+    // Another cause than an unknown parent is ruled out by the next probe, which has the anchor.
+    if (AnchorSnapshot.findParent(metadata).isEmpty()) {
+      sendRequest(AnchorSnapshot.prepareRequest(metadata, environment));
+    }
     TableMetadata current = loader.get();
     if (current.lastSequenceNumber() > usedNumber) {
       return findRefusalReason(current);
     }
     return Optional.of(
         "its catalog refuses to add and remove a snapshot in one request, so a commit in flight could not be cancelled. "
-            + (metadata.currentSnapshot() == null
-                ? "If it requires parent snapshots to exist, commit the table's first snapshot with another engine. "
-                : "")
             + validRefusal.get());
   }
 
-  /** Returns the message of a refusal. An outage or a denied request is thrown. */
   private Optional<String> sendFence(TableMetadata metadata, long sequenceNumber) {
-    Optional<StagewriteException> failure =
-        sender.apply(CatalogRequests.buildFence(metadata, sequenceNumber, environment));
+    return sendRequest(CatalogRequests.buildFence(metadata, sequenceNumber, environment));
+  }
+
+  /** Returns the message of a refusal. An outage or a denied request is thrown. */
+  private Optional<String> sendRequest(UpdateTableRequest request) {
+    Optional<StagewriteException> failure = sender.apply(request);
     if (failure.isPresent()
         && (failure.get().getCode() == ErrorCode.INVALID_INPUT
             || failure.get().getCode() == ErrorCode.STORE_UNAVAILABLE)) {

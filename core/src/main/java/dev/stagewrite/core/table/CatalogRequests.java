@@ -14,12 +14,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdateParser;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotRefParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the requests of rules 20 and 21. */
 final class CatalogRequests {
@@ -64,8 +66,7 @@ final class CatalogRequests {
             new UpdateRequirement.AssertTableUUID(base.uuid()),
             branchRequirement,
             // Polaris can undo compactions, and lower the last sequence number, to apply an
-            // outdated
-            // request. It never does so for a request with two requirements on refs.
+            // outdated request. It never does so for a request with two requirements on refs.
             branchRequirement,
             new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()),
             new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()),
@@ -79,29 +80,44 @@ final class CatalogRequests {
   static UpdateTableRequest buildFence(
       TableMetadata metadata, long sequenceNumber, Environment environment) {
     long snapshotId = environment.random().nextLong(2, Long.MAX_VALUE);
+    Snapshot snapshot =
+        createEmptySnapshot(
+            metadata,
+            snapshotId,
+            AnchorSnapshot.chooseParentId(metadata, snapshotId),
+            sequenceNumber,
+            environment);
+    return new UpdateTableRequest(
+        List.of(new UpdateRequirement.AssertTableUUID(metadata.uuid())),
+        List.of(
+            new MetadataUpdate.AddSnapshot(snapshot),
+            new MetadataUpdate.RemoveSnapshots(snapshotId)));
+  }
+
+  /** Returns a snapshot without rows. The caller stores its manifest list, if it is retained. */
+  static Snapshot createEmptySnapshot(
+      TableMetadata metadata,
+      long snapshotId,
+      @Nullable Long parentId,
+      long sequenceNumber,
+      Environment environment) {
     ObjectNode snapshot =
         Json.MAPPER
             .createObjectNode()
             .put("snapshot-id", snapshotId)
-            .put(
-                "parent-snapshot-id",
-                metadata.currentSnapshot() == null
-                    ? snapshotId - 1
-                    : metadata.currentSnapshot().snapshotId())
             .put("sequence-number", sequenceNumber)
             .put(
                 "timestamp-ms",
                 Math.max(environment.clock().millis(), metadata.lastUpdatedMillis()))
-            .put("manifest-list", metadata.location() + "/metadata/fence-" + snapshotId + ".avro");
+            .put("manifest-list", metadata.location() + "/metadata/empty-" + snapshotId + ".avro");
+    if (parentId != null) {
+      snapshot.put("parent-snapshot-id", parentId);
+    }
     snapshot.putObject("summary").put("operation", "append");
     if (metadata.formatVersion() >= 3) {
       snapshot.put("first-row-id", metadata.nextRowId()).put("added-rows", 0);
     }
-    return new UpdateTableRequest(
-        List.of(new UpdateRequirement.AssertTableUUID(metadata.uuid())),
-        List.of(
-            new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(snapshot.toString())),
-            new MetadataUpdate.RemoveSnapshots(snapshotId)));
+    return SnapshotParser.fromJson(snapshot.toString());
   }
 
   private static List<MetadataUpdate> listDefinitionUpdates(

@@ -130,6 +130,31 @@ class AwsBehaviorTest {
   }
 
   @Test
+  void listsNoUploadsWithoutThePermissionToListThem() {
+    responder =
+        (request, output) ->
+            output.print(
+                formatResponse(403, "Server: stub", "<Error><Code>AccessDenied</Code></Error>"));
+    try (SdkObjectStore store = createStore()) {
+      assertThat(store.listIncompleteUploads(OBJECT)).isEmpty();
+      assertThatThrownBy(() -> store.getObject(OBJECT))
+          .hasMessageContaining("check the permissions");
+    }
+  }
+
+  @Test
+  void explainsTheRefusalOfAnArchivedObject() {
+    responder =
+        (request, output) ->
+            output.print(
+                formatResponse(
+                    403, "Server: stub", "<Error><Code>InvalidObjectState</Code></Error>"));
+    try (SdkObjectStore store = createStore()) {
+      assertThatThrownBy(() -> store.getObject(OBJECT)).hasMessageContaining("is archived");
+    }
+  }
+
+  @Test
   void waitsForACompletionThatSendsStatus200BeforeItsResult() {
     Duration stallTimeout = Duration.ofMillis(500);
     responder =

@@ -5,6 +5,7 @@ import static dev.stagewrite.core.job.WriteMode.OVERWRITE;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -15,14 +16,22 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.rest.RESTResponse;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.types.Types;
@@ -138,6 +147,83 @@ class CatalogEvidenceTest {
 
     assertThat(fixture.commitJob("job", APPEND, "b").version()).as("the fence used 2").isEqualTo(3);
     assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  /** Refuses unknown parents as Lakekeeper does, and returns the requests that added an anchor. */
+  private List<Supplier<RESTResponse>> requireKnownParents(TableIdentifier identifier) {
+    List<Supplier<RESTResponse>> anchorRequests = new CopyOnWriteArrayList<>();
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() instanceof UpdateTableRequest commit) {
+            for (MetadataUpdate update : commit.updates()) {
+              if (update instanceof MetadataUpdate.AddSnapshot added) {
+                Long parentId = added.snapshot().parentId();
+                if (parentId == null) {
+                  anchorRequests.add(handler);
+                } else if (catalog.backend.loadTable(identifier).snapshot(parentId) == null) {
+                  throw new CommitFailedException("Unknown parent");
+                }
+              }
+            }
+          }
+          return handler.get();
+        };
+    return anchorRequests;
+  }
+
+  @Test
+  void firstCommitHasAnAnchorAsParentIfParentsMustExist() {
+    List<Supplier<RESTResponse>> anchorRequests =
+        requireKnownParents(TableIdentifier.of("billing", "rates"));
+    TestTable rates =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/rates"), Catalogs.of(catalog.getProperties()));
+
+    rates.commitJob("first", APPEND, "a");
+    rates.commitJob("second", APPEND, "b");
+    new GarbageCollector(rates.table).collectTable(false);
+
+    assertThat(rates.readRows()).containsExactly("a", "b");
+    assertThat(rates.readVersion(1)).as("the anchor").isEmpty();
+    assertThat(anchorRequests).hasSize(1);
+    assertThatThrownBy(anchorRequests.get(0)::get).isInstanceOf(RuntimeException.class);
+    assertThat(rates.table.loadHead().metadata().lastSequenceNumber()).isEqualTo(3);
+  }
+
+  @Test
+  void jobCommitsAfterItsTableWasEmptiedIfParentsMustExist() {
+    TableIdentifier identifier = TableIdentifier.of("billing", "invoices");
+    requireKnownParents(identifier);
+    Committer committer = new Committer(fixture.stageJob("job", APPEND, "b"));
+    TableOperations operations =
+        ((HasTableOperations) catalog.backend.loadTable(identifier)).operations();
+    TableMetadata base = operations.current();
+    operations.commit(base, TableMetadata.buildFrom(base).removeRef("main").build());
+
+    committer.commitJob();
+
+    assertThat(fixture.readRows()).containsExactly("b");
+  }
+
+  @Test
+  void tableGetsItsNamespaceLocationIfTheCatalogAssignsNone() {
+    String directory = TestTable.LOCATION.resolve("billing.db").uri();
+    catalog.backend.setProperties(Namespace.of("billing"), Map.of("location", directory + "/"));
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() instanceof CreateTableRequest creation
+              && creation.location() == null) {
+            throw new ValidationException("The request has no location");
+          }
+          return handler.get();
+        };
+    TestTable rates =
+        new TestTable(
+            Location.parse("iceberg://lake/billing/rates"), Catalogs.of(catalog.getProperties()));
+
+    rates.commitJob("first", APPEND, "a");
+
+    assertThat(rates.table.loadHead().metadata().location()).isEqualTo(directory + "/rates");
   }
 
   @Test

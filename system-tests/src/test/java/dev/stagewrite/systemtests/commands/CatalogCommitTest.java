@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.apache.iceberg.exceptions.ForbiddenException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,5 +55,31 @@ class CatalogCommitTest {
             + " --output json --table iceberg://lake/billing/invoices --job-id "
             + jobId;
     return installation.runProgram(List.of(commandLine.split(" ")));
+  }
+
+  @Test
+  void signsRequestsForAwsGlue(@TempDir Path directory) throws Exception {
+    Installation installation = new Installation(directory);
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory.resolve("warehouse")))) {
+      Files.write(
+          catalog.writeProperties(directory),
+          List.of(
+              "lake.rest.auth.type=sigv4",
+              "lake.rest.signing-name=glue",
+              "lake.rest.signing-region=us-east-1"),
+          StandardOpenOption.APPEND);
+      catalog.fault =
+          (request, handler) -> {
+            if (request.headers().entries("Authorization").stream()
+                .noneMatch(header -> header.value().contains("/us-east-1/glue/aws4_request"))) {
+              throw new ForbiddenException("The request is not signed");
+            }
+            return handler.get();
+          };
+
+      Installation.Outcome outcome = runCommand(installation, "run --sql VALUES(1)", "signed");
+
+      assertThat(outcome.parseJson().get("version").intValue()).isEqualTo(1);
+    }
   }
 }
