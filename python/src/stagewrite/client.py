@@ -22,6 +22,7 @@ from stagewrite.responses import (
     TableHistory,
     TableVersion,
 )
+from stagewrite.tables import Table
 
 _LOGGER = logging.getLogger("stagewrite")
 _PLANNING_TIMEOUT_SECONDS = 1800
@@ -155,6 +156,10 @@ class Client:
         """Return a table's retained versions, newest first; none if it is missing."""
         request = {"table": table}
         return self._transport.call_operation("history", request, TableHistory).versions
+
+    def get_table(self, location: str) -> Table:
+        """Return the operations that maintain a table. It sends no request."""
+        return Table(self._transport, location)
 
     def compare_job(self, query: Query, job_id: str) -> JobComparison:
         """Compare `query` and its current inputs with the stored job `job_id`."""

@@ -179,3 +179,55 @@ class TableHistory(_Response):
     """The retained versions of a table, newest first."""
 
     versions: list[TableVersion]
+
+
+class ExpiryReport(_Response):
+    """The versions that an expiry dropped and kept."""
+
+    is_dry_run: bool
+    expired_versions: list[int]
+    retained_versions: list[int]
+
+
+class GarbageReport(_Response):
+    """What a cleanup did, or in a dry run would do."""
+
+    is_dry_run: bool
+    deleted_object_count: int
+    deleted_size_bytes: int
+    failure_count: int
+    aborted_jobs: list[str]
+    active_jobs: list[str]
+
+
+class TagReport(_Response):
+    """A tag that was created or deleted."""
+
+    name: str
+    version: int
+
+
+class RollbackReport(_Response):
+    """The current version before and after a rollback."""
+
+    previous_version: int
+    version: int
+
+
+class RerunReport(_Response):
+    """How the rows of the job's query, run again, compare with the published rows."""
+
+    outcome: Literal["EQUAL", "MISMATCH", "NOT_DETERMINED"]
+    undetermined_operators: list[str]
+
+
+class VerificationReport(_Response):
+    """What reading a table version back found."""
+
+    is_valid: bool
+    version: int
+    file_count: int
+    row_count: int
+    row_checksum: str
+    problems: list[str]
+    rerun: RerunReport | None = None

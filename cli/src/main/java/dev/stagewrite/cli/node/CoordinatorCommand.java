@@ -3,12 +3,15 @@ package dev.stagewrite.cli.node;
 import dev.stagewrite.cli.common.LimitOptions;
 import dev.stagewrite.cli.common.Units;
 import dev.stagewrite.cluster.catalog.TableCatalog;
+import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.coordinator.CoordinatorSettings;
 import dev.stagewrite.cluster.http.CatalogWarmUp;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.http.TableOperations;
+import dev.stagewrite.cluster.maintenance.MaintenanceLoop;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
@@ -92,7 +95,11 @@ public final class CoordinatorCommand implements Callable<Integer> {
     environment.parallelism().executor().execute(() -> CatalogWarmUp.sendRequests(catalog));
     CoordinatorServer server =
         new CoordinatorServer(
-            coordinator, catalog, settings, ClusterAccess.findTrustedCertificates(System.getenv()));
+            coordinator,
+            catalog,
+            new TableOperations(environment, planningLimits, defaultVariables),
+            settings,
+            ClusterAccess.findTrustedCertificates(System.getenv()));
     LoggerFactory.getLogger(CoordinatorCommand.class)
         .info("Listening on {}:{}", settings.host(), server.getPort());
     if (System.getenv(ObjectStores.ALLOWED_LOCATIONS_VARIABLE) == null) {
@@ -104,6 +111,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                   ObjectStores.ALLOWED_LOCATIONS_VARIABLE, "every location that this node can"));
     }
     coordinator.startElection();
+    new MaintenanceLoop(environment, coordinator, catalog).startRounds(SystemTaskRunner.INSTANCE);
     ListenOptions.runUntilTerminated(
         () -> {
           coordinator.close();

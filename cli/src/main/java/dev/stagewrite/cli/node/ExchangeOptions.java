@@ -8,7 +8,6 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -32,13 +31,6 @@ final class ExchangeOptions {
       paramLabel = "PORT",
       description = "The port from which other workers read exchange data (default: a free one).")
   private int port;
-
-  @Option(
-      names = "--advertised-host",
-      paramLabel = "HOST",
-      description =
-          "The name or address at which other workers reach this one (default: derived from --host).")
-  private @Nullable String advertisedHost;
 
   int getPort() {
     return port;
@@ -65,10 +57,7 @@ final class ExchangeOptions {
    * For a wildcard address, returns the local address that routes to the coordinator. With TLS it
    * returns the machine's name.
    */
-  String chooseHost(ServerSettings settings, ClusterAccess access) {
-    if (advertisedHost != null) {
-      return advertisedHost;
-    }
+  static String deriveHost(ServerSettings settings, ClusterAccess access) {
     try {
       if (!InetAddress.getByName(settings.host()).isAnyLocalAddress()) {
         return settings.host();

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,6 +22,17 @@ final class ListenOptions {
       description = "The address to bind (default 127.0.0.1).")
   private String host = "127.0.0.1";
 
+  @Option(
+      names = "--advertised-host",
+      paramLabel = "HOST",
+      description =
+          "The name or address at which other nodes reach this one (default: derived from --host).")
+  private @Nullable String advertisedHost;
+
+  Optional<String> findAdvertisedHost() {
+    return Optional.ofNullable(advertisedHost);
+  }
+
   ServerSettings toSettings(int port) {
     NetworkExposure.requireEncryption(host, System.getenv());
     return ServerSettings.fromVariables(host, port, System.getenv());
@@ -32,6 +44,9 @@ final class ListenOptions {
    */
   String getNodeName(int port) {
     String suffix = port == 0 ? "/" + ProcessHandle.current().pid() : ":" + port;
+    if (advertisedHost != null) {
+      return advertisedHost + suffix;
+    }
     try {
       return (port == 0 || InetAddress.getByName(host).isAnyLocalAddress()
               ? InetAddress.getLocalHost().getHostName()

@@ -101,7 +101,9 @@ public final class WorkerCommand implements Callable<Integer> {
         new ExchangeServer(
             environment,
             listen.toSettings(exchangeOptions.getPort()),
-            exchangeOptions.chooseHost(serverSettings, access),
+            listen
+                .findAdvertisedHost()
+                .orElseGet(() -> ExchangeOptions.deriveHost(serverSettings, access)),
             directory);
     ExchangeSettings exchange = exchangeServer.toSettings(mode);
     Worker worker =

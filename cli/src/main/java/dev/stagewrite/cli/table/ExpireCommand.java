@@ -22,13 +22,13 @@ public final class ExpireCommand implements Runnable {
       names = "--older-than",
       paramLabel = "DURATION",
       description = "The minimum time since a version was superseded (default: 7d).")
-  private String olderThan = "7d";
+  private String olderThan = VersionManager.DEFAULT_EXPIRY_AGE.toDays() + "d";
 
   @Option(
       names = "--retain-last",
       paramLabel = "N",
       description = "Keep the N versions that were current most recently (default: 2).")
-  private int retainLast = 2;
+  private int retainLast = VersionManager.DEFAULT_RETAINED_COUNT;
 
   @Option(names = "--dry-run", description = "Report what would expire, and change nothing.")
   private boolean isDryRun;

@@ -5,8 +5,6 @@ import dev.stagewrite.cli.common.TableOption;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.GarbageReport;
-import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.core.table.Table;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,23 +29,8 @@ public final class GcCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Table target = table.openTable();
-    GarbageCollector collector = new GarbageCollector(target);
-    GarbageReport report =
-        jobId == null ? collector.collectTable(isDryRun) : collector.collectJob(jobId, isDryRun);
-    if (jobId == null && target.findHead().isEmpty() && !hasJob(target)) {
-      throw target.describeAbsence();
-    }
+    GarbageReport report = new GarbageCollector(table.openTable()).collectExisting(jobId, isDryRun);
     output.printResult(report);
     return report.failureCount() == 0 ? 0 : ErrorCode.FAILURE.getExitCode();
-  }
-
-  /** A table whose first job has not committed has no version, but can have garbage. */
-  private static boolean hasJob(Table target) {
-    return !target
-        .getStore()
-        .listPage(target.getLayout().getStatesPrefix(), ObjectStore.Depth.DESCENDANTS, null)
-        .objects()
-        .isEmpty();
   }
 }

@@ -81,6 +81,12 @@ public record JobSubmission(
         query, shouldCommit, faults, shouldRestart, priority, limits, value, isResumeOnly);
   }
 
+  /** Returns a new submission that plans the same job again. */
+  public JobSubmission toRestart() {
+    return new JobSubmission(
+        query, shouldCommit, faults, true, priority, limits, generateSubmissionId(), false);
+  }
+
   /** Returns the resend of a submission whose job has been stored. */
   public JobSubmission toResumeOnly() {
     return new JobSubmission(

@@ -113,6 +113,24 @@ public final class TableCatalog {
         executor);
   }
 
+  /**
+   * Returns the tables of the warehouse and of its top-level namespaces. Deeper ones would cost a
+   * listing of every input.
+   */
+  public List<Location> listTableLocations() {
+    List<Location> tables = new ArrayList<>();
+    for (String namespace : readChildren(List.of(), warehouse).orElseThrow().namespaces()) {
+      findLocation(List.of(namespace))
+          .ifPresent(
+              parent ->
+                  readChildren(List.of(namespace), parent)
+                      .ifPresent(
+                          children ->
+                              children.tables().forEach(name -> tables.add(parent.resolve(name)))));
+    }
+    return tables;
+  }
+
   /** Returns the retained versions of the table at any location, newest first. */
   public CompletableFuture<List<Version>> readHistory(Location table) {
     return CompletableFuture.supplyAsync(

@@ -78,6 +78,9 @@ final class ManagedJob implements StageTracker.Owner {
   /** Completes once no planner works for this submission, or for an earlier one of the job. */
   private volatile CompletableFuture<Void> opening = CompletableFuture.completedFuture(null);
 
+  /** Null for a job that a predecessor started. */
+  private volatile @Nullable JobSubmission submission;
+
   private volatile List<String> warnings = List.of();
 
   /** Present in REGISTERING, RUNNING and COMMITTING. */
@@ -105,6 +108,7 @@ final class ManagedJob implements StageTracker.Owner {
    */
   void scheduleOpening(
       Executor planners, @Nullable ManagedJob previous, JobSubmission submission, int slotCount) {
+    this.submission = submission;
     mayBeRegistered = previous != null && previous.mayBeRegistered;
     opening =
         (previous == null ? opening : previous.opening)
@@ -439,10 +443,27 @@ final class ManagedJob implements StageTracker.Owner {
             context.tasks(), key, () -> !isUsing(current), unused -> endWithFailure(failure))
         .runStep(
             () -> {
-              if (!followStoredState(current)) {
+              if (!followStoredState(current) && !planAgain(current, failure)) {
                 endWithFailure(failure);
               }
             });
+  }
+
+  /** Restarts a job that has lost to an automatic compaction, and returns whether it did. */
+  private boolean planAgain(StageTracker current, Failure failure) {
+    JobSubmission first = submission;
+    if (first == null
+        || failure.code() != ErrorCode.CONFLICT
+        || !AutomaticCompactions.hasOvertaken(current.job)) {
+      return false;
+    }
+    LOGGER.info("{} is planned again after an automatic compaction", key.formatLogFields());
+    JobSubmission restart = first.toRestart();
+    // The restart stops this job, and takes over its clients.
+    while (isUsing(current)) {
+      context.jobs().submitJob(restart);
+    }
+    return true;
   }
 
   private void endWithLoadFailure(Failure failure) {

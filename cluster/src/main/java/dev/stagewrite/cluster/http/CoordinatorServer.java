@@ -52,6 +52,7 @@ public final class CoordinatorServer implements AutoCloseable {
   public CoordinatorServer(
       Coordinator coordinator,
       TableCatalog catalog,
+      TableOperations tables,
       ServerSettings settings,
       @Nullable Path trustedCertificates) {
     this.coordinator = coordinator;
@@ -98,6 +99,22 @@ public final class CoordinatorServer implements AutoCloseable {
         "history",
         FORWARDED_STORE_TIMEOUT,
         body -> Map.of("versions", catalog.readHistory(RequestDecoder.decodeTable(body)).join()));
+    addOperation("expire", CoordinatorClient.EXPLAIN_TIMEOUT, tables::expireVersions);
+    addOperation("gc", CoordinatorClient.EXPLAIN_TIMEOUT, tables::collectGarbage);
+    addOperation("tag", FORWARDED_STORE_TIMEOUT, tables::changeTag);
+    addOperation("rollback", FORWARDED_STORE_TIMEOUT, tables::rollBack);
+    addOperation(
+        "verify",
+        CoordinatorClient.EXPLAIN_TIMEOUT,
+        body ->
+            tables.verifyTable(
+                body,
+                Map.of(
+                    "STAGEWRITE_TOKEN",
+                    settings.token(),
+                    "STAGEWRITE_COORDINATORS",
+                    (settings.certificate() == null ? "http://" : "https://")
+                        + coordinator.getActiveName())));
     server.getRouter().get(WebSocketConnections.WORK_PATH).handler(this::acceptWorker);
     server.getRouter().routeWithRegex("/api/(?!v2/).*").handler(this::refuseOtherVersion);
     new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server.getRouter());

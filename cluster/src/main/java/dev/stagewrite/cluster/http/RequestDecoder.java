@@ -72,6 +72,16 @@ final class RequestDecoder {
     return normalizeLocation(convertTree(parseBody(body), TableRequest.class).table());
   }
 
+  /** Decodes a request whose property {@code table} is a location, and normalizes that. */
+  static <T> T decodeTableRequest(byte[] body, Class<T> type) {
+    ObjectNode tree = parseBody(body);
+    if (!tree.path("table").isTextual()) {
+      throw StagewriteException.ofInvalidInput("The request needs table as a string");
+    }
+    return convertTree(
+        tree.put("table", normalizeLocation(tree.path("table").asText()).uri()), type);
+  }
+
   private static ObjectNode parseBody(byte[] body) {
     try {
       if (Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(body)

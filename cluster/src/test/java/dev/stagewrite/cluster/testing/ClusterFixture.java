@@ -12,6 +12,7 @@ import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.http.TableOperations;
 import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.worker.Worker;
@@ -139,6 +140,8 @@ public final class ClusterFixture implements AutoCloseable {
         new CoordinatorServer(
             coordinator,
             new TableCatalog(environment, getWarehouse()),
+            new TableOperations(
+                environment, new CallableProcess.Limits(4L << 30, TIMEOUT), Map.of()),
             new ServerSettings(
                 "127.0.0.1",
                 port,

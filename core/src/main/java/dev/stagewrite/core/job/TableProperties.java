@@ -25,6 +25,9 @@ public final class TableProperties {
    */
   public static final String DELTA_ENCODINGS = "stagewrite.parquet.delta-encodings";
 
+  /** Whether a cluster expires, compacts and cleans the table. */
+  public static final String MAINTENANCE = "stagewrite.maintenance";
+
   private static final String FORMAT_VERSION = org.apache.iceberg.TableProperties.FORMAT_VERSION;
   private static final String PREFIX = "stagewrite.";
 
@@ -94,7 +97,9 @@ public final class TableProperties {
       if (!value.matches("(?i)|copy-on-write|merge-on-read")) {
         throw createRefusal(key, value, "expected copy-on-write or merge-on-read");
       }
-    } else if (key.equals(DELTA_ENCODINGS)) {
+    } else if (key.startsWith("history.expire.") && !value.matches("|[1-9][0-9]{0,18}")) {
+      throw createRefusal(key, value, "expected a positive integer");
+    } else if (key.equals(DELTA_ENCODINGS) || key.equals(MAINTENANCE)) {
       if (!value.matches("(?i)|true|false")) {
         throw createRefusal(key, value, "expected true or false");
       }
@@ -103,7 +108,12 @@ public final class TableProperties {
       throw createRefusal(
           key,
           value,
-          "the key is unknown; expected " + CHECK_PREFIX + "NAME or " + DELTA_ENCODINGS);
+          "the key is unknown; expected "
+              + CHECK_PREFIX
+              + "NAME, "
+              + MAINTENANCE
+              + " or "
+              + DELTA_ENCODINGS);
     } else if (!value.isEmpty()) {
       checkIcebergValue(key, value);
     }

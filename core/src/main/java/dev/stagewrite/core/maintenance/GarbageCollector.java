@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what the protocol proves unreferenced. It is safe at any moment, and in any number of
@@ -402,6 +403,25 @@ public final class GarbageCollector {
                 .filter(Location::isLocal)
                 .flatMap(prefix -> store.listIncompleteUploads(prefix).stream()))
         .toList();
+  }
+
+  /**
+   * Collects one job, or without {@code jobId} the table. It refuses a location that has no table.
+   */
+  public GarbageReport collectExisting(@Nullable String jobId, boolean isDryRun) {
+    if (jobId != null) {
+      return collectJob(jobId, isDryRun);
+    }
+    GarbageReport report = collectTable(isDryRun);
+    // A table whose first job has not committed has no version, but can have garbage.
+    if (table.findHead().isEmpty()
+        && store
+            .listPage(layout.getStatesPrefix(), ObjectStore.Depth.DESCENDANTS, null)
+            .objects()
+            .isEmpty()) {
+      throw table.describeAbsence();
+    }
+    return report;
   }
 
   private List<Location> getJobPrefixes(String jobId) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * checked again on every try; none deletes a file.
  */
 public final class VersionManager {
+  public static final Duration DEFAULT_EXPIRY_AGE = Duration.ofDays(7);
+  public static final int DEFAULT_RETAINED_COUNT = 2;
+
   private static final Pattern TAG_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
   /** The versions that an expiry dropped and kept, in ascending order. */
@@ -64,6 +68,12 @@ public final class VersionManager {
    * versions, and the {@code retainLast} versions that were current most recently.
    */
   public ExpiryReport expireVersions(Duration olderThan, int retainLast, boolean isDryRun) {
+    return expireVersions(olderThan, retainLast, snapshot -> false, isDryRun);
+  }
+
+  /** As above, and it also keeps each snapshot that {@code isPinned}. */
+  public ExpiryReport expireVersions(
+      Duration olderThan, int retainLast, Predicate<Snapshot> isPinned, boolean isDryRun) {
     if (retainLast < 1 || olderThan.isNegative()) {
       throw StagewriteException.ofInvalidInput(
           "Expiry needs retainLast >= 1 and olderThan >= 0, but retainLast=%d and olderThan=%s",
@@ -73,7 +83,10 @@ public final class VersionManager {
         applyChange(
             isDryRun,
             head -> {
-              List<Snapshot> expired = selectExpiredSnapshots(head, olderThan, retainLast);
+              List<Snapshot> expired =
+                  selectExpiredSnapshots(head, olderThan, retainLast).stream()
+                      .filter(isPinned.negate())
+                      .toList();
               Set<Long> expiredIds =
                   expired.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
               Map<Boolean, List<Long>> versions =
@@ -114,8 +127,21 @@ public final class VersionManager {
    * @throws StagewriteException CONFLICT if the table's data changes during the call
    */
   public RollbackReport rollBack(long version, boolean isDryRun) {
+    return rollBack(version, null, isDryRun);
+  }
+
+  /**
+   * As above. With {@code baseVersion}, a repetition cannot undo a later commit.
+   *
+   * @throws StagewriteException CONFLICT if the current version is neither {@code baseVersion} nor
+   *     {@code version}
+   */
+  public RollbackReport rollBack(long version, @Nullable Long baseVersion, boolean isDryRun) {
     TableHead firstHead = table.loadHead();
-    long previousVersion = firstHead.getCurrentVersion();
+    long previousVersion =
+        baseVersion == null || firstHead.getCurrentVersion() == version
+            ? firstHead.getCurrentVersion()
+            : baseVersion;
     return applyChange(
         isDryRun,
         head -> {

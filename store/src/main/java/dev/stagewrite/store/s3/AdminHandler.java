@@ -38,8 +38,21 @@ final class AdminHandler implements Handler<HttpServerRequest> {
     this.faults = faults;
   }
 
+  static boolean isAdminRequest(HttpServerRequest request) {
+    return request.uri().startsWith("/_admin/") || isReadinessProbe(request);
+  }
+
+  /** A request for a bucket of the same name has a signature. */
+  private static boolean isReadinessProbe(HttpServerRequest request) {
+    return request.uri().equals("/healthz") && request.getHeader("authorization") == null;
+  }
+
   @Override
   public void handle(HttpServerRequest request) {
+    if (isReadinessProbe(request)) {
+      request.response().setStatusCode(store.getHealth().ready() ? 200 : 503).end();
+      return;
+    }
     boolean isAdmin = hasToken(request, options.adminTokens());
     if (!isAdmin && !hasToken(request, options.metricsTokens())) {
       request.response().putHeader("WWW-Authenticate", "Bearer");

@@ -52,7 +52,7 @@ public final class S3Server {
                   .connectionHandler(PeerServer::configureServerConnection)
                   .requestHandler(
                       request ->
-                          (request.uri().startsWith("/_admin/") ? admin : handler).handle(request))
+                          (AdminHandler.isAdminRequest(request) ? admin : handler).handle(request))
                   // All event loops that listen on the same negative port share one free port.
                   .listen(options.port() == 0 ? -serverNumber : options.port(), options.host())
                   .onSuccess(bound -> server.port = bound.actualPort());

@@ -1,0 +1,83 @@
+package dev.stagewrite.cluster.maintenance;
+
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.catalog.TableCatalog;
+import dev.stagewrite.cluster.concurrent.TaskRunner;
+import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Visits tables one at a time, while its coordinator is active: each table after this cluster has
+ * committed to it, and all tables of the warehouse every hour. It stores nothing.
+ */
+public final class MaintenanceLoop {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceLoop.class);
+
+  /** Lets a series of commits end first. A table that is always written is visited this often. */
+  private static final Duration ROUND_DELAY = Duration.ofSeconds(30);
+
+  /** Versions expire without a commit, and other programs write tables too. */
+  private static final Duration SWEEP_INTERVAL = Duration.ofHours(1);
+
+  private final Environment environment;
+  private final Coordinator coordinator;
+  private final TableCatalog catalog;
+  private final Set<Location> dueTables = new LinkedHashSet<>();
+  private Map<String, Long> seenCommitMillis = Map.of();
+  private long nextSweepMillis;
+
+  public MaintenanceLoop(Environment environment, Coordinator coordinator, TableCatalog catalog) {
+    this.environment = environment;
+    this.coordinator = coordinator;
+    this.catalog = catalog;
+  }
+
+  /** Runs rounds until the process ends. */
+  public void startRounds(TaskRunner tasks) {
+    tasks.scheduleOnce(
+        ROUND_DELAY, () -> tasks.scheduleRepeatedly(ROUND_DELAY, () -> false, this::runRound));
+  }
+
+  /** Visits each table that is due. */
+  public synchronized void runRound() {
+    if (!coordinator.isActive()) {
+      return;
+    }
+    Map<String, Long> commitMillis = coordinator.getLastCommitMillisByTable();
+    boolean isSweep = environment.clock().millis() >= nextSweepMillis;
+    for (Map.Entry<String, Long> commit : commitMillis.entrySet()) {
+      if (isSweep || !commit.getValue().equals(seenCommitMillis.get(commit.getKey()))) {
+        dueTables.add(new Location(commit.getKey()));
+      }
+    }
+    seenCommitMillis = commitMillis;
+    if (isSweep) {
+      nextSweepMillis = environment.clock().millis() + SWEEP_INTERVAL.toMillis();
+      dueTables.addAll(catalog.listTableLocations());
+    }
+    for (Location table : List.copyOf(dueTables)) {
+      if (coordinator.isActive() && visitTable(table)) {
+        dueTables.remove(table);
+      }
+    }
+  }
+
+  /** A table whose maintenance fails waits for its next commit, or for the next sweep. */
+  private boolean visitTable(Location table) {
+    try {
+      return new TableMaintainer(coordinator, Table.at(environment, table)).maintainTable();
+    } catch (RuntimeException e) {
+      LOGGER.warn("The maintenance of table={} failed: {}", table, Failure.of(e).toSingleLine());
+      return true;
+    }
+  }
+}

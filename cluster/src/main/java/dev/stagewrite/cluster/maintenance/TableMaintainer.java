@@ -1,0 +1,182 @@
+package dev.stagewrite.cluster.maintenance;
+
+import static org.apache.iceberg.TableProperties.MAX_SNAPSHOT_AGE_MS;
+import static org.apache.iceberg.TableProperties.MAX_SNAPSHOT_AGE_MS_DEFAULT;
+import static org.apache.iceberg.TableProperties.MIN_SNAPSHOTS_TO_KEEP;
+import static org.apache.iceberg.TableProperties.MIN_SNAPSHOTS_TO_KEEP_DEFAULT;
+
+import dev.stagewrite.cluster.api.InjectedFaults;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.coordinator.AutomaticCompactions;
+import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.TableProperties;
+import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.maintenance.GarbageReport;
+import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.plan.StageSummary;
+import dev.stagewrite.planner.request.QueryRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.PropertyUtil;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One visit to a table: expiry, cleanup and compaction (docs/maintenance.md). */
+public final class TableMaintainer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintainer.class);
+
+  /**
+   * The bytes that a compaction may rewrite for each byte added since the last one. Without a
+   * limit, every small append would rewrite, and every version retain, a file of the target size.
+   */
+  private static final int WRITE_AMPLIFICATION_LIMIT = 4;
+
+  /** A change this old is compacted at any cost, so that deleted rows do leave the files. */
+  private static final Duration MAXIMUM_COMPACTION_DELAY = Duration.ofDays(1);
+
+  private final Coordinator coordinator;
+  private final Table table;
+  private final OpenJobs openJobs;
+
+  public TableMaintainer(Coordinator coordinator, Table table) {
+    this.coordinator = coordinator;
+    this.table = table;
+    this.openJobs = new OpenJobs(coordinator, table);
+  }
+
+  /** Returns false if a step has yielded to another job, so that the table needs another visit. */
+  public boolean maintainTable() {
+    TableMetadata metadata = table.findHead().map(TableHead::metadata).orElse(null);
+    if (metadata == null
+        || metadata.currentSnapshot() == null
+        || !metadata.propertyAsBoolean(TableProperties.MAINTENANCE, false)) {
+      return true;
+    }
+    // Cleanup first, so that a table whose compaction fails is still cleaned.
+    boolean isCleaned = cleanTable(metadata);
+    return compactTable(metadata) && isCleaned;
+  }
+
+  private boolean cleanTable(TableMetadata metadata) {
+    boolean isExpired = table.isInCatalog() || expireVersions(metadata);
+    GarbageReport report = new GarbageCollector(table).collectTable(false);
+    LOGGER.info(
+        "table={} was cleaned: deletedObjectCount={} failureCount={}",
+        table.getLocation(),
+        report.deletedObjectCount(),
+        report.failureCount());
+    return isExpired;
+  }
+
+  private boolean expireVersions(TableMetadata metadata) {
+    Duration age =
+        Duration.ofMillis(
+            metadata.propertyAsLong(MAX_SNAPSHOT_AGE_MS, MAX_SNAPSHOT_AGE_MS_DEFAULT));
+    int retainedCount =
+        metadata.propertyAsInt(MIN_SNAPSHOTS_TO_KEEP, MIN_SNAPSHOTS_TO_KEEP_DEFAULT);
+    return openJobs
+        .findPinnedSnapshots()
+        // A standby knows no job.
+        .filter(isPinned -> coordinator.isActive())
+        .map(
+            isPinned ->
+                new VersionManager(table).expireVersions(age, retainedCount, isPinned, false))
+        .isPresent();
+  }
+
+  private boolean compactTable(TableMetadata metadata) {
+    // Those of a coordinator that stopped.
+    openJobs.listStoredIds().stream()
+        .filter(AutomaticCompactions::isAutomatic)
+        .forEach(this::abortJob);
+    List<Snapshot> changes = listChangesSinceCompaction(metadata);
+    if (changes.isEmpty()) {
+      return true;
+    }
+    if (!hasWorker() || openJobs.hasWriter()) {
+      return false;
+    }
+    QueryRequest request =
+        QueryRequest.ofCompaction(
+            AutomaticCompactions.JOB_ID_PREFIX + table.getEnvironment().generateUuid(),
+            table.getLocation());
+    if (!isWorthwhile(coordinator.explainQuery(request).stages(), changes, metadata)) {
+      return true;
+    }
+    try {
+      runJob(request, /* shouldCommit= */ false);
+      if (openJobs.hasWriter()) {
+        return false;
+      }
+      runJob(request, /* shouldCommit= */ true);
+      return true;
+    } finally {
+      // It does nothing to a committed job.
+      abortJob(request.jobId());
+    }
+  }
+
+  private boolean hasWorker() {
+    return !coordinator.getStatus().workers().isEmpty();
+  }
+
+  /** Returns the newest first. */
+  private static List<Snapshot> listChangesSinceCompaction(TableMetadata metadata) {
+    return StreamSupport.stream(
+            SnapshotUtil.ancestorsOf(metadata.currentSnapshot().snapshotId(), metadata::snapshot)
+                .spliterator(),
+            false)
+        .takeWhile(snapshot -> !DataOperations.REPLACE.equals(snapshot.operation()))
+        .toList();
+  }
+
+  private boolean isWorthwhile(
+      List<StageSummary> stages, List<Snapshot> changes, TableMetadata metadata) {
+    long rewrittenBytes =
+        stages.stream().mapToLong(StageSummary::estimatedInputBytes).max().orElse(0);
+    long addedBytes =
+        changes.stream()
+            .filter(snapshot -> snapshot.summary() != null)
+            .mapToLong(
+                snapshot ->
+                    PropertyUtil.propertyAsLong(
+                        snapshot.summary(), SnapshotSummary.ADDED_FILE_SIZE_PROP, 0))
+            .sum();
+    Snapshot oldest = changes.get(changes.size() - 1);
+    // Expiry may have removed older changes, whose size is then unknown.
+    boolean isHistoryCut =
+        oldest.parentId() != null && metadata.snapshot(oldest.parentId()) == null;
+    long delayMillis = table.getEnvironment().clock().millis() - oldest.timestampMillis();
+    return rewrittenBytes > 0
+        && (rewrittenBytes <= WRITE_AMPLIFICATION_LIMIT * addedBytes
+            || isHistoryCut
+            || delayMillis >= MAXIMUM_COMPACTION_DELAY.toMillis());
+  }
+
+  private void runJob(QueryRequest request, boolean shouldCommit) {
+    coordinator.runJob(
+        new JobSubmission(request, shouldCommit, InjectedFaults.NONE)
+            .withPriority(Integer.MIN_VALUE),
+        progress -> {
+          // It would otherwise hold up the other tables.
+          if (!progress.hasEnded() && !hasWorker()) {
+            throw StagewriteException.of(ErrorCode.FAILURE, "The cluster has no worker");
+          }
+        });
+  }
+
+  private void abortJob(String jobId) {
+    coordinator.abortJob(new JobKey(table.getLocation(), jobId));
+  }
+}
