@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -91,7 +92,8 @@ def test_rebuild_never_exposes_partial_library(tmp_path):
 
 
 def test_rebuilds_source_that_changed_during_build(tmp_path):
-    for module in ("core", "query", "cluster", "store", "cli"):
+    modules = re.search(r"modules=.*{(.*)}", LAUNCHER.read_text())[1].split(",")
+    for module in modules:
         (tmp_path / module / "src/main").mkdir(parents=True)
         (tmp_path / module / "pom.xml").touch()
     (tmp_path / "pom.xml").touch()

@@ -43,7 +43,27 @@ def create_git_url(directory):
     return f"git+{directory.as_uri()}"
 
 
-@pytest.mark.parametrize("create_requirement", [build_wheel, create_git_url])
+def unpack_archive(directory):
+    (archive,) = (PROJECT_DIRECTORY / "cli/target").glob("stagewrite-*.tar.gz")
+    shutil.unpack_archive(archive, directory, filter="data")
+    (installation,) = directory.iterdir()
+    return installation
+
+
+def test_links_of_the_archive_work(tmp_path):
+    installation = unpack_archive(tmp_path)
+    links = [
+        (page, target)
+        for page in installation.rglob("*.md")
+        for target in re.findall(r"\]\(([^)#:\s]+)[)#]", page.read_text())
+    ]
+    assert links
+    assert [link for link in links if not (link[0].parent / link[1]).exists()] == []
+
+
+@pytest.mark.parametrize(
+    "create_requirement", [build_wheel, create_git_url, unpack_archive]
+)
 def test_installed_package_runs_job(cluster, table, tmp_path, create_requirement):
     site_directory = tmp_path / "site"
     run_pip(

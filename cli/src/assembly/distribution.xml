@@ -29,6 +29,12 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>deploy/**</include>
+        <include>pom.xml</include>
+        <include>pyproject.toml</include>
+        <include>python/src/**/*.py</include>
+        <include>python/src/**/py.typed</include>
+        <include>benchmarks/src/main/resources/peers/*.properties</include>
         <include>examples/airflow/*.py</include>
         <include>examples/java-api/pom.xml</include>
         <include>examples/java-api/src/**</include>
