@@ -149,6 +149,7 @@ def test_job_commits_while_workers_scale_from_zero_and_back(pods):
     assert job.returncode == 0, output
     wait_until(lambda: compute_replica_count() == 0)
     wait_until(lambda: all(worker.is_ready() for worker in workers))
+    wait_until(lambda: any("last_commit" in pod.read_metrics() for pod in coordinators))
     exported_text = "".join(pod.read_metrics() for pod in coordinators + workers)
     for path in (PROJECT_DIRECTORY / "deploy/monitoring").iterdir():
         for name in re.findall(r"stagewrite_\w+", path.read_text()):

@@ -16,7 +16,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.QueryJobOpener;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -213,7 +212,8 @@ final class ManagedJob implements StageTracker.Owner {
   void adoptJob() {
     int stalledTermCount = entry.stalledTermCount();
     if (stalledTermCount >= STALLED_TERM_LIMIT) {
-      suspendJob(stalledTermCount, "ran it without progress");
+      endWithFailure(
+          OutcomeReader.describeSuspension(key, stalledTermCount, "ran it without progress"));
     } else {
       entry = entry.withStalledTermCount(stalledTermCount + 1);
       recoverJob();
@@ -224,26 +224,13 @@ final class ManagedJob implements StageTracker.Owner {
     return crashWindowEnd.copy();
   }
 
-  private void suspendJob(int coordinatorCount, String activity) {
-    endWithFailure(
-        new Failure(
-            ErrorCode.FAILURE,
-            String.format(
-                Locale.ROOT,
-                "Job '%s' of table %s is suspended, because %d coordinators in a row stopped while they %s. Check their logs and heap size; 'stagewrite run' with this --job-id resumes the job",
-                key.jobId(),
-                key.table(),
-                coordinatorCount,
-                activity)));
-  }
-
   /**
    * Continues an existing job. The registry counts the try first, in case it stops this process.
    */
   private void recoverJob() {
     int recoveryCount = entry.unfinishedRecoveryCount();
     if (recoveryCount >= UNFINISHED_RECOVERY_LIMIT) {
-      suspendJob(recoveryCount, "loaded it");
+      endWithFailure(OutcomeReader.describeSuspension(key, recoveryCount, "loaded it"));
       return;
     }
     new OutageRetries(
@@ -443,27 +430,12 @@ final class ManagedJob implements StageTracker.Owner {
             context.tasks(), key, () -> !isUsing(current), unused -> endWithFailure(failure))
         .runStep(
             () -> {
-              if (!followStoredState(current) && !planAgain(current, failure)) {
+              if (!followStoredState(current)
+                  && !AutomaticCompactions.restartOvertakenJob(
+                      context.jobs(), submission, current.job, failure, () -> isUsing(current))) {
                 endWithFailure(failure);
               }
             });
-  }
-
-  /** Restarts a job that has lost to an automatic compaction, and returns whether it did. */
-  private boolean planAgain(StageTracker current, Failure failure) {
-    JobSubmission first = submission;
-    if (first == null
-        || failure.code() != ErrorCode.CONFLICT
-        || !AutomaticCompactions.hasOvertaken(current.job)) {
-      return false;
-    }
-    LOGGER.info("{} is planned again after an automatic compaction", key.formatLogFields());
-    JobSubmission restart = first.toRestart();
-    // The restart stops this job, and takes over its clients.
-    while (isUsing(current)) {
-      context.jobs().submitJob(restart);
-    }
-    return true;
   }
 
   private void endWithLoadFailure(Failure failure) {

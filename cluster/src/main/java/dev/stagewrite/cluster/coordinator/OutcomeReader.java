@@ -16,6 +16,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -189,5 +190,17 @@ record OutcomeReader(Environment environment) {
     } catch (StagewriteException e) {
       return progress;
     }
+  }
+
+  static Failure describeSuspension(JobKey key, int coordinatorCount, String activity) {
+    return new Failure(
+        ErrorCode.FAILURE,
+        String.format(
+            Locale.ROOT,
+            "Job '%s' of table %s is suspended, because %d coordinators in a row stopped while they %s. Check their logs and heap size; 'stagewrite run' with this --job-id resumes the job",
+            key.jobId(),
+            key.table(),
+            coordinatorCount,
+            activity));
   }
 }
