@@ -21,7 +21,6 @@ import dev.stagewrite.plan.StagePlan;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the result of a stage's query into an exchange object. */
@@ -148,9 +147,21 @@ public final class ExchangeWriter implements AutoCloseable {
    * DuckDB's hash tables use the low and high bits of the first hash, so partitions use a second.
    */
   public static String formatHash(ExchangeSink sink) {
-    return sink.keyColumns().stream()
-        .map(Sql::quoteIdentifier)
-        .collect(Collectors.joining(", ", "hash(hash(", "))"));
+    List<String> keys = sink.keyColumns().stream().map(Sql::quoteIdentifier).toList();
+    String hash = "hash(hash(" + String.join(", ", keys) + "))";
+    if (sink.keyPeriod() == 0) {
+      return hash;
+    }
+    String position =
+        "(coalesce((%s::BIGINT & %s) %% %s, 0)::UBIGINT * %s::UBIGINT)"
+            .formatted(
+                keys.get(0),
+                Long.MAX_VALUE,
+                sink.keyPeriod(),
+                Long.toUnsignedString(sink.computeKeyStep()));
+    return keys.size() == 1
+        ? position
+        : "CASE WHEN %s = 0 THEN %s ELSE %s END".formatted(keys.get(1), position, hash);
   }
 
   /** Returns a condition that is true for the rows whose key hash is in {@code range}. */

@@ -186,19 +186,27 @@ final class BatchComputation implements AutoCloseable {
     selectSources(sources, ExchangeScan.class)
         .filter(scan -> scan.source().mode() == ReadMode.PARTITIONED)
         .forEach(scan -> Pass.checkTiling(scan.range(), passCount));
-    for (int pass = 0; pass < passCount; pass++) {
-      BatchQuery query = new BatchQuery(engine, pass, passCount);
-      query.setDirectRows(directRows);
-      if (!stage.kind().mayNameUnreadColumns()) {
-        query.omitUnreadColumns();
+    try (HeapSource heapSource =
+        engine.getSettings().threadCount() == 1
+            ? HeapSource.replaceSources(stage, orderedSources, memoryPool.getEncoderHeapBytes() / 3)
+            : null) {
+      for (int pass = 0; pass < passCount; pass++) {
+        BatchQuery query = new BatchQuery(engine, pass, passCount);
+        query.setDirectRows(directRows);
+        if (!stage.kind().mayNameUnreadColumns()) {
+          query.omitUnreadColumns();
+        }
+        RowOrdinals.findSetupStatement(stage.sql(), task.batchIndex(), pass)
+            .ifPresent(
+                statement -> {
+                  engine.getEngine().execute(statement);
+                  query.addSignature(statement);
+                });
+        query.runWithViews(orderedSources, () -> sink.addRows(query, keyFilter));
       }
-      RowOrdinals.findSetupStatement(stage.sql(), task.batchIndex(), pass)
-          .ifPresent(
-              statement -> {
-                engine.getEngine().execute(statement);
-                query.addSignature(statement);
-              });
-      query.runWithViews(orderedSources, () -> sink.addRows(query, keyFilter));
+      if (heapSource != null && heapSource.isUsed()) {
+        scanReader = ScanReader.HEAP;
+      }
     }
     sink.finishOutput(
         IntStream.range(0, stage.sources().size())

@@ -3,6 +3,7 @@ package dev.stagewrite.executor;
 import dev.stagewrite.engine.ResultStream;
 import dev.stagewrite.exchange.block.BlockScanFunction;
 import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.plan.HeapJoin;
 import dev.stagewrite.plan.ScanSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class BatchQuery {
   private @Nullable String enumType;
   private @Nullable DirectView directView;
   private @Nullable DirectRows directRows;
+  private @Nullable HeapJoin heapJoin;
   private int exchangeCount;
   private boolean hasUnreadColumns = true;
 
@@ -69,6 +71,16 @@ final class BatchQuery {
                 .toList());
   }
 
+  /** Makes the stage's queries read the view of {@code join}. */
+  void setHeapJoin(HeapJoin join) {
+    heapJoin = join;
+  }
+
+  /** Returns the SQL that runs for {@code sql}. */
+  String resolveSql(String sql) {
+    return heapJoin == null ? sql : heapJoin.replaceQuery(sql);
+  }
+
   void setDirectView(DirectView view) {
     directView = view;
   }
@@ -109,11 +121,11 @@ final class BatchQuery {
   Set<Integer> findEnumColumns(String sql) {
     return enumType == null
         ? Set.of()
-        : engine.findEnumColumns(new BatchEngine.Preparation(views, signatures, sql));
+        : engine.findEnumColumns(new BatchEngine.Preparation(views, signatures, resolveSql(sql)));
   }
 
   /** Creates the views and prepares {@code sql}, unless the engine's last batch had the same. */
   ResultStream prepareQuery(String sql) {
-    return engine.prepareQuery(new BatchEngine.Preparation(views, signatures, sql));
+    return engine.prepareQuery(new BatchEngine.Preparation(views, signatures, resolveSql(sql)));
   }
 }

@@ -10,5 +10,7 @@ public enum ScanReader {
   FUNCTION_WITH_ENUMS,
 
   /** The scan function's decoder, which passes its vectors to the sink without a query. */
-  DIRECT
+  DIRECT,
+  /** The batch reads exchanges, and joins or filters their rows while it decodes them. */
+  HEAP
 }

@@ -88,7 +88,7 @@ final class TableOutput implements BatchSink {
       }
     }
     DirectView view = query.getDirectView();
-    if (view != null && view.isRenamedBy(stage.sql(), writer.getColumnNames())) {
+    if (view != null && view.isRenamedBy(query.resolveSql(stage.sql()), writer.getColumnNames())) {
       view.reader().accept(writer::writeChunk);
     } else {
       writer.writeRows(rows);

@@ -1,6 +1,8 @@
 package dev.stagewrite.plan;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.stagewrite.engine.Column;
+import java.util.regex.Pattern;
 
 /**
  * A column of an exchange.
@@ -10,6 +12,16 @@ import dev.stagewrite.engine.Column;
  */
 public record ExchangeColumn(String name, String typedNull) {
   private static final String CAST_PREFIX = "CAST(NULL AS ";
+
+  private static final Pattern WORD_TYPE_PATTERN =
+      Pattern.compile(
+          "CAST\\(NULL AS (U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DATE|TIMESTAMP[A-Z_ ]*|DECIMAL\\((\\d|1[0-8]), ?\\d+\\))\\)");
+
+  /** Returns whether two values are equal exactly if their at most 8 bytes are. */
+  @JsonIgnore
+  public boolean isComparedAsWord() {
+    return WORD_TYPE_PATTERN.matcher(typedNull).matches();
+  }
 
   /** Returns the exchange column with the name and type of {@code column}. */
   public static ExchangeColumn of(Column column) {

@@ -14,21 +14,51 @@ import org.jspecify.annotations.Nullable;
  * @param partitionCount the number of exchange partitions. The sides of a join need not agree on
  *     it.
  * @param ranges if not null, replaces the hash of {@code keyColumns}
+ * @param keyPeriod if not 0, the hash of the first key column, an integer, is proportional to its
+ *     remainder by this number. A second key column is a salt, and a row in which that is not 0 has
+ *     the usual hash. The exchanges that a stage reads by partition agree on it.
  */
 @JsonIgnoreProperties("isParquet") // Plans of format version 2 have it.
 public record ExchangeSink(
     List<ExchangeColumn> columns,
     List<String> keyColumns,
     int partitionCount,
-    @Nullable RangePartitioning ranges)
+    @Nullable RangePartitioning ranges,
+    long keyPeriod)
     implements StageSink {
   /** Creates a sink whose partition count is chosen later. */
   public ExchangeSink(List<ExchangeColumn> columns, List<String> keyColumns) {
     this(columns, keyColumns, 1, null);
   }
 
+  /** Creates a sink without a key period. */
+  public ExchangeSink(
+      List<ExchangeColumn> columns,
+      List<String> keyColumns,
+      int partitionCount,
+      @Nullable RangePartitioning ranges) {
+    this(columns, keyColumns, partitionCount, ranges, 0);
+  }
+
+  /** Returns the index of the column {@code name}, or -1. */
+  public int findColumnIndex(String name) {
+    return columns.stream().map(ExchangeColumn::name).toList().indexOf(name);
+  }
+
+  public ExchangeSink withKeyPeriod(long period) {
+    return new ExchangeSink(columns, keyColumns, partitionCount, ranges, period);
+  }
+
+  /**
+   * Returns the hash of the remainder 1, if there is a key period. It is odd, so that the low bits
+   * of the hashes vary for a Bloom filter.
+   */
+  public long computeKeyStep() {
+    return (Long.divideUnsigned(-1, keyPeriod) - 1) | 1;
+  }
+
   /** Returns the same sink with another number of partitions. */
   public ExchangeSink withPartitionCount(int count) {
-    return new ExchangeSink(columns, keyColumns, count, ranges);
+    return new ExchangeSink(columns, keyColumns, count, ranges, keyPeriod);
   }
 }

@@ -87,6 +87,14 @@ public final class StageChecker {
         partitionedSinks.put(source.viewName(), sink);
       }
     }
+    requireValid(
+        stage.listExchanges(ReadMode.PARTITIONED).stream()
+                .map(source -> requireNonNull(partitionedSinks.get(source.viewName())).keyPeriod())
+                .distinct()
+                .count()
+            <= 1,
+        "distribution",
+        "reads partitions of exchanges whose keyPeriod differs");
     for (JoinOption option : stage.hints().joinOptions()) {
       ExchangeSink probe = partitionedSinks.get(option.probeView());
       ExchangeSink build = partitionedSinks.get(option.buildView());

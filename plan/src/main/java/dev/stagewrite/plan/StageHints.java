@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param joinOptions the joins of two PARTITIONED sources
  * @param unreducedSql if the last operator is a partial aggregate, DISTINCT or top-N: a query of
  *     the same columns without that operator. Either query is right for any batch.
+ * @param heapJoin a join that a batch may compute without DuckDB
+ * @param repeatedKeys a source from which a batch may drop rows
  */
 public record StageHints(
-    List<String> disabledOptimizers, List<JoinOption> joinOptions, @Nullable String unreducedSql) {
+    List<String> disabledOptimizers,
+    List<JoinOption> joinOptions,
+    @Nullable String unreducedSql,
+    @Nullable HeapJoin heapJoin,
+    @Nullable RepeatedKeys repeatedKeys) {
   /** No hints. */
   public static final StageHints NONE = of(List.of(), List.of(), null);
 
@@ -21,6 +27,11 @@ public record StageHints(
       List<String> disabledOptimizers,
       List<JoinOption> joinOptions,
       @Nullable String unreducedSql) {
-    return new StageHints(disabledOptimizers, joinOptions, unreducedSql);
+    return new StageHints(disabledOptimizers, joinOptions, unreducedSql, null, null);
+  }
+
+  /** Returns these hints with another {@link #unreducedSql}. */
+  public StageHints withUnreducedSql(@Nullable String sql) {
+    return new StageHints(disabledOptimizers, joinOptions, sql, heapJoin, repeatedKeys);
   }
 }

@@ -156,9 +156,6 @@ public record StagePlan(
         estimatedOutputBytes,
         reproducibility,
         isOrderSensitive,
-        StageHints.of(
-            hints.disabledOptimizers(),
-            hints.joinOptions(),
-            unreducedSql == null ? null : mapper.apply(unreducedSql)));
+        hints.withUnreducedSql(unreducedSql == null ? null : mapper.apply(unreducedSql)));
   }
 }

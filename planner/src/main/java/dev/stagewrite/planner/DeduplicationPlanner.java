@@ -7,6 +7,7 @@ import dev.stagewrite.plan.BatchInput;
 import dev.stagewrite.plan.ExchangeRange;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.RepeatedKeys;
 import dev.stagewrite.planner.estimate.Estimate;
 import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.AggregateCall;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a window of which only rank 1 is kept. It ranks only the keys and positions of wide rows,
@@ -191,6 +193,9 @@ final class DeduplicationPlanner {
       Window window, Subplan keys, String number, boolean selectsOutranked) {
     if (!exchanges.isReductionUseful(keys, window.keys())) {
       Subplan exchanged = exchanges.partitionRows(keys, window.keys());
+      if (selectsOutranked) {
+        allowDroppingUniqueKeys(exchanged, window, null);
+      }
       return exchanged.withRoot(filterExchangedByRank(window, exchanged.root(), selectsOutranked));
     }
     // A row that is outranked in its own split gets a salt above 0, which spreads a frequent key.
@@ -211,6 +216,9 @@ final class DeduplicationPlanner {
             salted,
             Operator.mergeColumns(window.keys(), List.of(salt)),
             new Project(keys.root(), columns, Map.of(salt, Expression.of("CAST(0 AS BIGINT)"))));
+    if (selectsOutranked) {
+      allowDroppingUniqueKeys(exchanged, window, salt);
+    }
     Operator ranked =
         filterExchangedByRank(
             window, filterRows(exchanged.root(), "%s = 0", salt), selectsOutranked);
@@ -223,6 +231,12 @@ final class DeduplicationPlanner {
                     .toList(),
                 columns)
             : ranked);
+  }
+
+  private static void allowDroppingUniqueKeys(
+      Subplan exchanged, Window window, @Nullable String salt) {
+    Source.StageResult source = (Source.StageResult) exchanged.sources().get(0);
+    source.producer().setRepeatedKeys(new RepeatedKeys(source.viewName(), window.keys(), salt));
   }
 
   /** Only a row whose key is repeated can be outranked, so no other row is sorted. */

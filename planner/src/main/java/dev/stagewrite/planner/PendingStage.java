@@ -1,5 +1,6 @@
 package dev.stagewrite.planner;
 
+import dev.stagewrite.plan.RepeatedKeys;
 import dev.stagewrite.sql.relation.Operator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class PendingStage {
   private final @Nullable Operator unreducedRoot;
   private List<String> keyColumns;
   private boolean allowsKeyChoice;
+  private @Nullable RepeatedKeys repeatedKeys;
 
   /** {@code unreducedRoot} is the subplan without its last, optional reduction. */
   PendingStage(Subplan subplan, List<String> keyColumns, @Nullable Operator unreducedRoot) {
@@ -31,6 +33,15 @@ final class PendingStage {
 
   List<String> getKeyColumns() {
     return keyColumns;
+  }
+
+  /** Returns the hint of its only consumer, if that needs only the rows of repeated keys. */
+  @Nullable RepeatedKeys getRepeatedKeys() {
+    return repeatedKeys;
+  }
+
+  void setRepeatedKeys(RepeatedKeys keys) {
+    repeatedKeys = keys;
   }
 
   /** Lets one consumer set the keys, which changes the order of the rows. */

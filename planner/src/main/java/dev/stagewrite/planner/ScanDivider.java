@@ -346,6 +346,13 @@ final class ScanDivider {
     return readAllBounds(new KeyedScan(scan, column));
   }
 
+  /** As {@link #readAllBounds}, for evenly spaced files. */
+  Optional<List<KeyStatistics.RowGroupKeys>> readSampleBounds(
+      Source.InputScan scan, String column) {
+    return readRowGroups(
+        new KeyedScan(scan, column), Math.min(SAMPLE_FILE_COUNT, scan.input().files().size()));
+  }
+
   private Optional<List<KeyStatistics.RowGroupKeys>> readAllBounds(KeyedScan keyed) {
     int fileCount = keyed.scan().input().files().size();
     return fileCount > MAXIMUM_FOOTER_COUNT

@@ -10,6 +10,7 @@ import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.JoinOption;
 import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.RepeatedKeys;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.SizingSettings;
@@ -26,7 +27,6 @@ import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.PlanExporter;
 import dev.stagewrite.sql.relation.Relation;
 import dev.stagewrite.sql.relation.SetOperation;
-import dev.stagewrite.sql.relation.SqlPrinter;
 import dev.stagewrite.sql.relation.UnsupportedPlanException;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.SqlExpression;
@@ -82,17 +82,23 @@ final class StageGraphBuilder {
   PlannedGraph buildGraph(Subplan subplan, Relation result, List<Column> expectedColumns) {
     Set<PendingStage> producers = new LinkedHashSet<>();
     collectProducers(subplan, producers);
-    producers.forEach(this::addExchangeStage);
-    String sql =
-        SqlPrinter.formatRelation(
+    Map<PendingStage, Long> periods =
+        new KeyPeriodPlanner(context.divider())
+            .choosePeriods(
+                Stream.concat(producers.stream().map(PendingStage::getSubplan), Stream.of(subplan))
+                    .toList());
+    producers.forEach(stage -> addExchangeStage(stage, periods.getOrDefault(stage, 0L)));
+    StageQuery query =
+        new StageQuery(
             result.mapOperator(unused -> subplan.root()),
             expectedColumns.stream().map(column -> Sql.quoteIdentifier(column.name())).toList());
+    String sql = query.formatSql();
     List<Column> columns = context.engine().describeQuery(bindSources(subplan, sql));
     if (!columns.equals(expectedColumns)) {
       throw new UnsupportedPlanException(
           "a plan with the columns " + columns + " in place of " + expectedColumns);
     }
-    addStage(subplan, sql, new TableSink(), /* isOrderNeeded= */ false, null);
+    addStage(subplan, query, new TableSink(), /* isOrderNeeded= */ false, null);
     if (result.order().isEmpty()) {
       addDirectScans(new DirectScanPlanner(context.engine(), subplan, result.columns(), columns));
     }
@@ -137,24 +143,25 @@ final class StageGraphBuilder {
     }
   }
 
-  private void addExchangeStage(PendingStage stage) {
+  private void addExchangeStage(PendingStage stage, long keyPeriod) {
     Subplan subplan = stage.getSubplan();
     List<String> names = subplan.root().listColumns();
-    Function<Operator, String> printer =
-        root -> SqlPrinter.formatRelation(new Relation(root, names, List.of()), names);
-    String sql = printer.apply(subplan.root());
+    Function<Operator, StageQuery> toQuery =
+        root -> new StageQuery(new Relation(root, names, List.of()), names);
+    StageQuery query = toQuery.apply(subplan.root());
     ExchangeSink sink =
         new ExchangeSink(
-            describeColumns(bindSources(subplan, sql)),
-            partitionedStages.contains(stage) ? stage.getKeyColumns() : List.of());
+                describeColumns(bindSources(subplan, query.formatSql())),
+                partitionedStages.contains(stage) ? stage.getKeyColumns() : List.of())
+            .withKeyPeriod(keyPeriod);
     Operator unreducedRoot = stage.getUnreducedRoot();
     indexes.put(stage, stages.size());
     addStage(
         subplan,
-        sql,
+        query,
         sink,
         orderedStages.contains(stage),
-        unreducedRoot == null || sink.keyColumns().isEmpty() ? null : printer.apply(unreducedRoot));
+        unreducedRoot == null || sink.keyColumns().isEmpty() ? null : toQuery.apply(unreducedRoot));
   }
 
   /** Returns {@code sql} over a row of typed NULLs for each source. */
@@ -221,10 +228,15 @@ final class StageGraphBuilder {
 
   private void addStage(
       Subplan subplan,
-      String sql,
+      StageQuery query,
       StageSink sink,
       boolean isOrderNeeded,
-      @Nullable String unreducedSql) {
+      @Nullable StageQuery unreducedQuery) {
+    IdentityHashMap<StageQuery, String> sqlByQuery = new IdentityHashMap<>();
+    Function<StageQuery, String> printer =
+        printed ->
+            sqlByQuery.computeIfAbsent(
+                printed, unused -> rewriteForUtc(subplan, printed.formatSql()));
     List<Operator> operators = subplan.root().streamOperators().toList();
     List<BatchDescription> stageBatches =
         ScanDivider.listBatches(
@@ -239,7 +251,7 @@ final class StageGraphBuilder {
     stages.add(
         new StagePlan(
             StageKind.OPERATORS,
-            rewriteForUtc(subplan, sql),
+            printer.apply(query),
             StageDescriptions.describeStage(subplan),
             new JoinFilterPlanner(
                     subplan,
@@ -254,10 +266,33 @@ final class StageGraphBuilder {
             (long) subplan.estimateOutputBytes(),
             findReproducibility(subplan, sink, isOrderNeeded),
             operators.stream().anyMatch(Operator::isOrderSensitive) || isOrderSensitive,
-            StageHints.of(
+            new StageHints(
                 listDisabledOptimizers(operators),
                 subplan.joinOptions(),
-                unreducedSql == null ? null : rewriteForUtc(subplan, unreducedSql))));
+                unreducedQuery == null ? null : printer.apply(unreducedQuery),
+                HeapJoinPlanner.findJoin(subplan)
+                    .flatMap(
+                        join ->
+                            join.createHint(
+                                unreducedQuery == null
+                                    ? List.of(query)
+                                    : List.of(query, unreducedQuery),
+                                this::getSink,
+                                printer))
+                    .orElse(null),
+                findRepeatedKeys(subplan))));
+  }
+
+  private static @Nullable RepeatedKeys findRepeatedKeys(Subplan subplan) {
+    return subplan.sources().stream()
+        .flatMap(
+            source ->
+                Stream.ofNullable(
+                    source instanceof Source.StageResult result
+                        ? result.producer().getRepeatedKeys()
+                        : null))
+        .findFirst()
+        .orElse(null);
   }
 
   private int chooseRoundCount(Subplan subplan) {

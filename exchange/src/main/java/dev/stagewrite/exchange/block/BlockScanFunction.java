@@ -36,7 +36,11 @@ public final class BlockScanFunction {
   private volatile @Nullable StagewriteException failure;
 
   private record Binding(
-      RowType rowType, BlockFile file, int threadCount, @Nullable SortedRows sortedRows) {}
+      RowType rowType,
+      BlockFile file,
+      int threadCount,
+      @Nullable SortedRows sortedRows,
+      @Nullable HeapRows heapRows) {}
 
   /** Registers the function in {@code engine} under a name that {@code index} makes unique. */
   public BlockScanFunction(Engine engine, int index) {
@@ -59,7 +63,7 @@ public final class BlockScanFunction {
    * their order only if {@code threadCount} is 1.
    */
   public void runWithFile(RowType rowType, BlockFile file, int threadCount, Runnable statements) {
-    runWithBinding(new Binding(rowType, file, threadCount, null), statements);
+    runWithBinding(new Binding(rowType, file, threadCount, null, null), statements);
   }
 
   /**
@@ -67,7 +71,14 @@ public final class BlockScanFunction {
    */
   public void runWithSortedRows(
       RowType rowType, BlockFile file, SortedRows rows, Runnable statements) {
-    runWithBinding(new Binding(rowType, file, 1, rows), statements);
+    runWithBinding(new Binding(rowType, file, 1, rows, null), statements);
+  }
+
+  /**
+   * Runs {@code statements}, in which the function returns about as many rows as {@code file} has.
+   */
+  public void runWithHeapRows(RowType rowType, BlockFile file, HeapRows rows, Runnable statements) {
+    runWithBinding(new Binding(rowType, file, 1, null, rows), statements);
   }
 
   /** Passes the value of {@code expressionSql} for each row of {@code file}, in order. */
@@ -110,6 +121,9 @@ public final class BlockScanFunction {
   private ChunkFiller startScan(
       Binding current, List<Integer> projection, @Nullable AllocationProbe scanProbe)
       throws IOException {
+    if (current.heapRows() != null) {
+      return current.heapRows().startScan(current.rowType(), projection, scanProbe);
+    }
     if (current.sortedRows() != null) {
       return current.sortedRows().startScan(current.rowType(), projection, scanProbe);
     }

@@ -94,6 +94,11 @@ abstract class ColumnBuffer {
     return selectedRows;
   }
 
+  /** Returns a set bit for each row that is NULL, or null if there is none. */
+  final long @Nullable [] findNullBits() {
+    return hasNulls ? nullBits : null;
+  }
+
   final boolean hasNulls() {
     return hasNulls;
   }

@@ -25,6 +25,11 @@ final class FixedWidthBuffer extends ColumnBuffer {
     Arrays.setAll(appendedWords, unused -> new NumberSequence());
   }
 
+  /** Returns the decoded values, or their low words. A NULL has none. */
+  long[] getDecodedWords() {
+    return words[0];
+  }
+
   @Override
   long getSizeBytes() {
     long sizeBytes = (long) Long.BYTES * words.length * decodedCount;

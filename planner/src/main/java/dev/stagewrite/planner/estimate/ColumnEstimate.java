@@ -11,17 +11,30 @@ import java.math.BigDecimal;
  * @param storedBytes the compressed size of a value
  * @param decodedBytes the size of a value in the engine's memory
  * @param range the bounds of the values in the sampled files
+ * @param isClustered whether a row group holds a small part of the values, so that pruning removes
+ *     most rows that fail a comparison with a constant
  */
 public record ColumnEstimate(
     double distinctCount,
     double localDistinctFraction,
     double storedBytes,
     double decodedBytes,
-    ValueRange range) {
+    ValueRange range,
+    boolean isClustered) {
   /** The estimate of a column without statistics. */
   static final ColumnEstimate UNKNOWN =
       new ColumnEstimate(
           Double.POSITIVE_INFINITY, 0, 4, 16, new ValueRange(null, null, true, true));
+
+  /** Creates the estimate of a column that is not clustered. */
+  public ColumnEstimate(
+      double distinctCount,
+      double localDistinctFraction,
+      double storedBytes,
+      double decodedBytes,
+      ValueRange range) {
+    this(distinctCount, localDistinctFraction, storedBytes, decodedBytes, range, false);
+  }
 
   /** Returns the distance between the bounds, for a date or timestamp in seconds; else infinity. */
   static double measureSpan(ValueRange range) {
@@ -31,6 +44,7 @@ public record ColumnEstimate(
   }
 
   ColumnEstimate withDistinctCount(double count) {
-    return new ColumnEstimate(count, localDistinctFraction, storedBytes, decodedBytes, range);
+    return new ColumnEstimate(
+        count, localDistinctFraction, storedBytes, decodedBytes, range, isClustered);
   }
 }

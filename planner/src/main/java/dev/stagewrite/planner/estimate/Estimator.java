@@ -1,5 +1,8 @@
 package dev.stagewrite.planner.estimate;
 
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.parquet.predicate.ValueText;
+import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.Distinct;
 import dev.stagewrite.sql.relation.Expression;
@@ -16,6 +19,7 @@ import dev.stagewrite.sql.relation.SyntaxTrees;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
 import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.Between;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.Cast;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
@@ -25,11 +29,14 @@ import dev.stagewrite.sql.syntax.SqlExpression.Operation;
 import dev.stagewrite.sql.syntax.TableSource;
 import dev.stagewrite.sql.syntax.TableSource.TableFunction;
 import dev.stagewrite.sql.syntax.TableSource.ValueRows;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the result of an operator from the estimates of its inputs. */
 public final class Estimator {
@@ -152,8 +159,15 @@ public final class Estimator {
                 ? 1
                 : estimateEqualFraction(condition, input);
         case COMPARE_NOTEQUAL -> 1;
+        case COMPARE_LESSTHAN, COMPARE_LESSTHANOREQUALTO ->
+            estimateRangeFraction(comparison.left(), null, comparison.right(), input);
+        case COMPARE_GREATERTHAN, COMPARE_GREATERTHANOREQUALTO ->
+            estimateRangeFraction(comparison.left(), comparison.right(), null, input);
         default -> DEFAULT_SELECTIVITY;
       };
+    }
+    if (condition instanceof Between between) {
+      return estimateRangeFraction(between.operand(), between.lower(), between.upper(), input);
     }
     if (!(condition instanceof Operation operation)) {
       return DEFAULT_SELECTIVITY;
@@ -166,6 +180,55 @@ public final class Estimator {
     };
   }
 
+  /**
+   * The scan's estimate already omits the files that a bound of a clustered column prunes. Values
+   * are often uneven within their range, so the bounds can only raise the default.
+   */
+  private static double estimateRangeFraction(
+      SqlExpression operand,
+      @Nullable SqlExpression lower,
+      @Nullable SqlExpression upper,
+      Estimate input) {
+    ColumnEstimate column =
+        SyntaxTrees.findColumn(operand instanceof Cast cast ? cast.operand() : operand)
+            .map(input::getColumn)
+            .orElse(ColumnEstimate.UNKNOWN);
+    if (Stream.of(lower, upper)
+        .anyMatch(bound -> bound != null && Expressions.readsColumn(bound))) {
+      return DEFAULT_SELECTIVITY;
+    }
+    if (column.isClustered()) {
+      return 1;
+    }
+    if (!(column.range().lower() instanceof BigDecimal minimum
+        && column.range().upper() instanceof BigDecimal maximum)) {
+      return DEFAULT_SELECTIVITY;
+    }
+    double fraction =
+        (Math.min(maximum.doubleValue(), parseBound(upper, maximum))
+                - Math.max(minimum.doubleValue(), parseBound(lower, minimum)))
+            / ColumnEstimate.measureSpan(column.range());
+    return fraction > DEFAULT_SELECTIVITY ? fraction : DEFAULT_SELECTIVITY;
+  }
+
+  /** Returns a constant in the unit of a column's range; NaN if it is no number, date or time. */
+  private static double parseBound(@Nullable SqlExpression bound, BigDecimal defaultValue) {
+    if (bound == null) {
+      return defaultValue.doubleValue();
+    }
+    SqlExpression constant = bound instanceof Cast cast ? cast.operand() : bound;
+    return Stream.of(SqlType.BIGINT, SqlType.DATE, SqlType.TIMESTAMP, SqlType.TIMESTAMPTZ)
+        .map(
+            type ->
+                constant instanceof Literal literal
+                    ? ValueText.parseValue(type, literal.text())
+                    : null)
+        .flatMap(value -> value instanceof BigDecimal number ? Stream.of(number) : Stream.empty())
+        .mapToDouble(BigDecimal::doubleValue)
+        .findFirst()
+        .orElse(Double.NaN);
+  }
+
   private static double estimateEqualFraction(SqlExpression comparison, Estimate input) {
     // DuckDB puts the column of a comparison with constants first.
     ColumnEstimate column =
@@ -173,6 +236,10 @@ public final class Estimator {
             .filter(unused -> comparison.findNodes(ColumnReference.class).size() == 1)
             .map(input::getColumn)
             .orElse(ColumnEstimate.UNKNOWN);
+    // A partition column has no bounds, and pruning has removed all rows of its other values.
+    if (column.isClustered() && column.range().lower() == null) {
+      return 1;
+    }
     return Double.isFinite(column.distinctCount())
         ? 1 / column.distinctCount()
         : DEFAULT_SELECTIVITY;

@@ -34,6 +34,9 @@ public final class InputSampler {
   /** A column with fewer distinct values for each row has the same values in all row groups. */
   private static final double CATEGORY_FRACTION = 0.05;
 
+  /** The greatest part of a clustered column's range that a row group covers on average. */
+  private static final double CLUSTERED_SPAN_FRACTION = 1.0 / 3;
+
   private static final int INLINE_STRING_BYTES = 16;
 
   /** One column of one row group. */
@@ -110,7 +113,12 @@ public final class InputSampler {
         columns.put(
             column.name(),
             new ColumnEstimate(
-                (double) count, 0, 0, INLINE_STRING_BYTES, ColumnEstimate.UNKNOWN.range()));
+                (double) count,
+                0,
+                0,
+                INLINE_STRING_BYTES,
+                ColumnEstimate.UNKNOWN.range(),
+                /* isClustered= */ true));
       } else if (columnChunks != null) {
         columns.put(column.name(), estimateColumn(column, columnChunks, rowCount));
       }
@@ -123,6 +131,7 @@ public final class InputSampler {
     double storedBytes = 0;
     double plainBytes = 0;
     double distinctSum = 0;
+    double weightedSpan = 0;
     double largestDistinctCount = 1;
     ValueRange range = new ValueRange(null, null, false, false);
     for (Chunk chunk : chunks) {
@@ -136,6 +145,10 @@ public final class InputSampler {
                   : ColumnEstimate.UNKNOWN.range());
       sampledRowCount += (double) chunk.rowGroup().getNum_rows();
       distinctSum += distinctCount;
+      weightedSpan +=
+          chunkRange.mayHaveValue()
+              ? ColumnEstimate.measureSpan(chunkRange) * (double) chunk.rowGroup().getNum_rows()
+              : 0;
       largestDistinctCount = Math.max(largestDistinctCount, distinctCount);
       for (ColumnMetaData leaf : chunk.listLeaves()) {
         storedBytes += (double) leaf.getTotal_compressed_size();
@@ -156,7 +169,10 @@ public final class InputSampler {
         localFraction,
         storedBytes / sampledRowCount,
         plainBytes / sampledRowCount,
-        range);
+        range,
+        range.lower() != null
+            && weightedSpan / sampledRowCount
+                < CLUSTERED_SPAN_FRACTION * ColumnEstimate.measureSpan(range));
   }
 
   /** Returns the number of integers or dates between the bounds; infinity for other types. */

@@ -1,0 +1,115 @@
+package dev.stagewrite.exchange.block;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive blocks on the heap, from which any rows can be copied to vectors. */
+final class DecodedRows implements AutoCloseable {
+  /** The heap that an operator needs for each row beside its values, such as a {@link KeyTable}. */
+  private static final int INDEX_BYTES = 28;
+
+  private final List<ColumnBuffer> columns;
+  private final List<ColumnBuffer> chunkColumns;
+  private final CodecContext context = new CodecContext();
+  private final BlockOutput block = new BlockOutput();
+  private final int[] presentRows = new int[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
+  private final int[] positions = new int[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
+  private int rowCount;
+
+  DecodedRows(RowType rowType) {
+    columns = rowType.createBuffers();
+    chunkColumns = rowType.createBuffers();
+  }
+
+  /** Copies of a list could exhaust the heap, whereas those of a string share its bytes. */
+  static boolean supportsType(RowType rowType) {
+    return rowType.getLayouts().stream().noneMatch(VectorLayout::containsList);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Replaces the rows by the next blocks, until they reach {@code limitBytes}. */
+  void loadBlocks(BlockReader reader, long limitBytes) throws IOException {
+    context.releaseMemory();
+    columns.forEach(ColumnBuffer::clear);
+    rowCount = 0;
+    for (long sizeBytes = 0; sizeBytes < limitBytes; ) {
+      int blockRowCount = reader.readBlock(block, Integer.MAX_VALUE);
+      if (blockRowCount == 0) {
+        return;
+      }
+      BlockInput input = new BlockInput(block.getBytes(), 0);
+      rowCount += blockRowCount;
+      sizeBytes = (long) INDEX_BYTES * rowCount;
+      for (ColumnBuffer column : columns) {
+        input.readVarint();
+        column.decodeRows(input, blockRowCount, context);
+        sizeBytes += column.getSizeBytes();
+      }
+    }
+  }
+
+  /** Replaces the rows by those of {@code file}, and returns false if they are too large. */
+  boolean loadFile(RowType rowType, BlockFile file, long limitBytes) throws IOException {
+    if (file.countRows() * (INDEX_BYTES + (long) Long.BYTES * columns.size()) > limitBytes) {
+      return false;
+    }
+    try (BlockReader reader = new BlockReader(rowType, file, List.of(), null)) {
+      loadBlocks(reader, limitBytes);
+    }
+    return rowCount == file.countRows();
+  }
+
+  /** Returns the values of a column of up to 8 bytes by row. That of a NULL is undefined. */
+  long[] getWords(int columnIndex) {
+    FixedWidthBuffer column = (FixedWidthBuffer) columns.get(columnIndex);
+    long[] values = column.getDecodedWords();
+    long[] nullBits = column.findNullBits();
+    if (nullBits == null) {
+      return values;
+    }
+    long[] words = new long[rowCount];
+    for (int row = 0, index = 0; row < rowCount; row++) {
+      if (!isSet(nullBits, row)) {
+        words[row] = values[index++];
+      }
+    }
+    return words;
+  }
+
+  /** Returns a set bit for each NULL of a column, or null if it has none. */
+  long @Nullable [] findNullBits(int columnIndex) {
+    return columns.get(columnIndex).findNullBits();
+  }
+
+  static boolean isSet(long @Nullable [] bits, int index) {
+    return bits != null && ((bits[index >>> 6] >>> index) & 1) != 0;
+  }
+
+  /** Fills {@code vector} with a column of the first {@code count} of {@code rows}; -1 is NULL. */
+  void fillVector(int columnIndex, int[] rows, int count, boolean hasNullRows, ByteBuffer vector) {
+    ColumnBuffer column = chunkColumns.get(columnIndex);
+    if (!hasNullRows) {
+      column.selectRows(columns.get(columnIndex), rows, 0, count, context);
+      column.fillVector(vector, count, null, context);
+      return;
+    }
+    int presentCount = 0;
+    for (int index = 0; index < count; index++) {
+      presentRows[presentCount] = rows[index];
+      positions[presentCount] = index;
+      presentCount += ~rows[index] >>> (Integer.SIZE - 1);
+    }
+    column.selectRows(columns.get(columnIndex), presentRows, 0, presentCount, context);
+    column.fillVector(vector, count, positions, context);
+  }
+
+  @Override
+  public void close() {
+    context.close();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.stagewrite.plan;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A join of two PARTITIONED sources on one equality of integers, which a batch can compute while it
+ * decodes them. DuckDB then reads the result as a view.
+ *
+ * @param columns those of the view, in order
+ * @param isClustered whether the matches of each row of the smaller side should be adjacent
+ * @param replacements for each of the stage's queries, the same query over the view
+ */
+public record HeapJoin(
+    String viewName,
+    Side left,
+    Side right,
+    List<String> columns,
+    boolean isClustered,
+    Map<String, String> replacements) {
+  /**
+   * One input. If both keep their matched rows, the result has each matching pair. Otherwise it has
+   * the rows of one side, each at most once.
+   *
+   * @param sourceColumns the source's name for each of the view's columns that this side has
+   */
+  public record Side(
+      String viewName,
+      String keyColumn,
+      Map<String, String> sourceColumns,
+      boolean keepsMatched,
+      boolean keepsUnmatched) {}
+
+  /** Returns whether {@code sql} has one of the queries, around which a planner may put more. */
+  public boolean appliesTo(String sql) {
+    return replacements.keySet().stream().anyMatch(sql::contains);
+  }
+
+  /** Returns {@code sql} over the view. One query can contain another, so the longest decides. */
+  public String replaceQuery(String sql) {
+    return replacements.entrySet().stream()
+        .filter(entry -> sql.contains(entry.getKey()))
+        .reduce((first, next) -> next.getKey().length() > first.getKey().length() ? next : first)
+        .map(entry -> sql.replace(entry.getKey(), entry.getValue()))
+        .orElse(sql);
+  }
+}
