@@ -110,16 +110,37 @@ final class LayoutPlanner {
                 || lastStage.estimatedOutputBytes() <= OPEN_FILES_BYTES))) {
       writeInPlace(lastBatches, new TableSink());
     } else if (!sortKeys.isEmpty()) {
-      if (lastStage.estimatedOutputBytes()
-          <= Math.min(SINGLE_SORT_BYTES, layout.targetFileSizeBytes() / 4)) {
-        exchangeByHash(List.of(), /* isSorted= */ true);
-      } else {
-        exchangeByRange();
-      }
+      exchangeSorted();
     } else {
       planUnsorted();
     }
     return new PlannedGraph(stages, batches);
+  }
+
+  /** Returns a graph whose last stage writes the rows of an exchange, whatever their layout. */
+  PlannedGraph planExchange() {
+    if (sortKeys.isEmpty()) {
+      exchangeUnsorted();
+    } else {
+      exchangeSorted();
+    }
+    return new PlannedGraph(stages, batches);
+  }
+
+  private void exchangeSorted() {
+    if (lastStage.estimatedOutputBytes()
+        <= Math.min(SINGLE_SORT_BYTES, layout.targetFileSizeBytes() / 4)) {
+      exchangeByHash(List.of(), /* isSorted= */ true);
+    } else {
+      exchangeByRange();
+    }
+  }
+
+  private void exchangeUnsorted() {
+    exchangeByHash(
+        partitionKeys,
+        (layout.mayHaveManyPartitions() && lastStage.estimatedOutputBytes() > LARGE_EXCHANGE_BYTES)
+            || layout.mayHaveManyOpenColumns());
   }
 
   private void planUnsorted() {
@@ -127,11 +148,7 @@ final class LayoutPlanner {
     List<BatchDescription> combined = combiner.combineForFileSize(layout.targetFileSizeBytes());
     if (combiner.isTooSelective(layout.targetFileSizeBytes())
         || !new PartitionLocality(context, layout, rows).isFollowed(lastStage, combined, stages)) {
-      exchangeByHash(
-          partitionKeys,
-          (layout.mayHaveManyPartitions()
-                  && lastStage.estimatedOutputBytes() > LARGE_EXCHANGE_BYTES)
-              || layout.mayHaveManyOpenColumns());
+      exchangeUnsorted();
     } else {
       writeInPlace(combined, new TableSink(Arrangement.QUERY_KEYS, layout.targetFileSizeBytes()));
     }

@@ -1,5 +1,6 @@
 package dev.stagewrite.planner;
 
+import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -34,10 +36,17 @@ class RandomRowStatementTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("stagewrite.statementSeeds", 2));
   }
 
+  @AfterEach
+  void clearSizeScale() {
+    System.clearProperty(SizingSettings.SIZE_SCALE_PROPERTY);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void statementsGiveRowsOfDuckDb(long seed, @TempDir Path directory) throws SQLException {
     random.setSeed(new SplittableRandom(seed).nextLong());
+    // Every third seed merges its exchanges.
+    System.setProperty(SizingSettings.SIZE_SCALE_PROPERTY, seed % 3 == 1 ? "1000000000000" : "1");
     try (QueryFixture fixture = new QueryFixture(directory)) {
       fixture.addInput("e", ROWS.formatted(seed, "400"), 4);
       fixture.addInput("s", ROWS.formatted(seed + 1, "200, 600, 2"), 3);
@@ -56,7 +65,12 @@ class RandomRowStatementTest {
                       .withSortBy(choose("", "", "k", "w, v desc")));
       for (int index = 0; index < STATEMENT_COUNT; index++) {
         String sql = choose(0, 1, 2, 2, 2) == 2 ? generateMerge() : generateUpdateOrDelete();
-        table.applyStatement(sql, choose(0L, 2000L, 1_000_000_000L));
+        table.runJob(
+            table
+                .createStatement(sql)
+                .withBroadcastLimitBytes(choose(0L, 2000L, 1_000_000_000L))
+                .withTargetFileSizeBytes(choose(2000L, 1_000_000L)));
+        table.assertRowsAfter(sql);
         if (random.nextInt(6) == 0) {
           table.runJob(
               QueryRequest.ofCompaction("compact-" + index, table.getTable().getLocation()));

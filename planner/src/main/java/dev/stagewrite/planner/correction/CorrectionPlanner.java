@@ -14,10 +14,10 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
-import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ScanSource;
+import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.TableSink;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.IcebergSource;
@@ -138,15 +138,12 @@ public record CorrectionPlanner(
         new RowSelector.Positions(findChangeStage(plan), source.selectFiles(filters), filters));
   }
 
+  /** Returns the last stage that computes the rows of an exchange. */
   private static int findChangeStage(QueryPlan plan) {
     return IntStream.range(0, plan.stages().size())
-        .filter(
-            index ->
-                plan.stages().get(index).sink() instanceof ExchangeSink sink
-                    && sink.columns().stream()
-                        .map(ExchangeColumn::name)
-                        .anyMatch(ChangeColumns.IS_WRITTEN::equals))
-        .findFirst()
+        .filter(index -> plan.stages().get(index).sink() instanceof ExchangeSink)
+        .filter(index -> plan.stages().get(index).kind() != StageKind.MERGE)
+        .max()
         .orElseThrow();
   }
 

@@ -43,8 +43,8 @@ public sealed interface RowSelector {
       implements RowSelector {}
 
   /**
-   * The rows that the exchange of one of the query's stages names, which has the columns of {@link
-   * ChangeColumns}. A row that is replaced and named twice fails the job.
+   * The rows that the exchange of one of the query's stages names, whose first columns have the
+   * values of {@link ChangeColumns}. A row that is replaced and named twice fails the job.
    *
    * @param selection the files that gave the query its file ids
    */

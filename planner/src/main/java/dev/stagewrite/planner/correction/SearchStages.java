@@ -100,11 +100,13 @@ final class SearchStages {
   void planPositions(int changeStage) {
     List<ExchangeColumn> columns = new ArrayList<>(listPositionColumns());
     columns.add(ExchangeColumn.of(new Column(ChangeColumns.IS_WRITTEN, "BOOLEAN")));
-    String removedRows = CHANGES + " WHERE " + ChangeColumns.FILE_ID + " IS NOT NULL";
+    String items = String.join(", ", ChangeColumns.NAMES);
+    String removedRows =
+        "%s AS changes(%s) WHERE %s IS NOT NULL".formatted(CHANGES, items, ChangeColumns.FILE_ID);
     plans.put(
         Step.HASH_POSITIONS,
         createStage(
-            "SELECT " + String.join(", ", ChangeColumns.NAMES) + " FROM " + removedRows,
+            "SELECT " + items + " FROM " + removedRows,
             "hash the positions of the changed rows by file, if they are many",
             new ExchangeSink(columns, List.of(ChangeColumns.FILE_ID)),
             new ExchangeSource(CHANGES, changeStage, ReadMode.SPLIT)));
