@@ -26,6 +26,9 @@ public final class CorrectionsBenchmark implements Callable<Integer> {
   @Option(names = "--scenarios", split = ",")
   private List<CorrectionRunner.Scenario> scenarios = List.of(CorrectionRunner.Scenario.values());
 
+  @Option(names = "--methods", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<CorrectionRunner.Method> methods = List.of(CorrectionRunner.Method.UPSERT);
+
   @Option(
       names = "--peers",
       split = ",",
@@ -97,7 +100,10 @@ public final class CorrectionsBenchmark implements Callable<Integer> {
                 directory);
         for (int runIndex = -1; runIndex < runCount; runIndex++) {
           String suffix = runIndex < 0 ? " warm-up" : "";
-          runner.timeStagewrite("stagewrite" + suffix, client, nodes);
+          for (CorrectionRunner.Method method :
+              scenario.isCompaction() ? methods.subList(0, 1) : methods) {
+            runner.timeStagewrite("stagewrite " + method + suffix, method, client, nodes);
+          }
           for (Map.Entry<String, SparkPeer> peer : peers.entrySet()) {
             runner.timePeer(peer.getKey() + suffix, peer.getValue(), client, coreCount);
           }

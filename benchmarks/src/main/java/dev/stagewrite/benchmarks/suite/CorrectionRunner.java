@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.benchmarks.reference.SparkPeer;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.TableDropper;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -13,6 +15,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.sql.statement.RowChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +31,9 @@ import org.apache.iceberg.TableMetadata;
 public final class CorrectionRunner {
   private static final double REPLAY_RATE = 0.04;
 
+  private static final String MERGE_FORMAT =
+      "MERGE INTO %s t USING changes c ON t.event_id = c.event_id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *";
+
   /** What a table that the peer creates has. Without a codec, Iceberg writes gzip. */
   private static final String PEER_PROPERTIES =
       "'write.parquet.compression-codec' = 'zstd', 'write.parquet.compression-level' = '1', 'write.parquet.dict-size-bytes' = '32768', 'write.spark.fanout.enabled' = 'true'";
@@ -36,6 +42,8 @@ public final class CorrectionRunner {
   public enum Scenario {
     /** Every file has a changed row. */
     UPSERT_SPREAD("hash(event_id) % 100 = 0", QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
+    /** Every file has a changed row, but only 0.65% of the rows change. */
+    UPSERT_SPARSE("hash(event_id) % 153 = 0", QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES),
     /** The changed rows are in the last 4 of 38 days. */
     UPSERT_RECENT(
         "ingest_date >= DATE '2027-02-04' AND hash(event_id) % 400 < 38",
@@ -53,8 +61,20 @@ public final class CorrectionRunner {
       this.changeCondition = changeCondition;
     }
 
-    boolean isCompaction() {
+    public boolean isCompaction() {
       return fileSizeBytes < QueryRequest.DEFAULT_TARGET_FILE_SIZE_BYTES;
+    }
+  }
+
+  /** How Stagewrite applies the changed rows. */
+  public enum Method {
+    UPSERT,
+    MERGE,
+    UPSERT_ON_READ,
+    MERGE_ON_READ;
+
+    boolean writesVectors() {
+      return this == UPSERT_ON_READ || this == MERGE_ON_READ;
     }
   }
 
@@ -98,7 +118,7 @@ public final class CorrectionRunner {
             directory.resolve(scenario.name()));
   }
 
-  private Location loadTable(CoordinatorClient client) {
+  private Location loadTable(CoordinatorClient client, Map<String, String> properties) {
     Location table = root.resolve(environment.generateUuid());
     QueryRequest load =
         QueryRequest.of(
@@ -107,6 +127,7 @@ public final class CorrectionRunner {
                 "FROM events",
                 Map.of("events", requireNonNull(inputs.get("events"))))
             .withPartitionBy(List.of("ingest_date"))
+            .withProperties(properties)
             .withBatchSizeBytes(0L);
     client.runJob(
         new JobSubmission(load.withTargetFileSizeBytes(scenario.fileSizeBytes), 0, 0),
@@ -121,27 +142,48 @@ public final class CorrectionRunner {
   }
 
   /** Times a job from submit to visible version. {@code processes} are the local nodes. */
-  public void timeStagewrite(String label, CoordinatorClient client, List<ProcessHandle> processes)
+  public void timeStagewrite(
+      String label, Method method, CoordinatorClient client, List<ProcessHandle> processes)
       throws IOException {
-    Location table = loadTable(client);
+    Location table =
+        loadTable(
+            client,
+            method.writesVectors()
+                ? Map.of("format-version", "3", "write.merge.mode", "merge-on-read")
+                : Map.of());
+    QueryRequest query =
+        QueryRequest.of(
+            "correct",
+            table,
+            "FROM changes",
+            Map.of("changes", requireNonNull(inputs.get("changes"))));
     QueryRequest request =
         scenario.isCompaction()
             ? QueryRequest.ofCompaction("correct", table)
-            : QueryRequest.of(
-                    "correct",
-                    table,
-                    "FROM changes",
-                    Map.of("changes", requireNonNull(inputs.get("changes"))))
-                .withUpsertKeys(List.of("event_id"));
+            : method == Method.MERGE || method == Method.MERGE_ON_READ
+                ? query
+                    .withSql(MERGE_FORMAT.formatted(RowChange.TARGET_NAME))
+                    .withMode(WriteMode.MERGE)
+                : query.withUpsertKeys(List.of("event_id"));
     double startCpuSeconds = SuiteRunner.sumCpuSeconds(processes);
     long startNanos = System.nanoTime();
-    client.runJob(new JobSubmission(request, REPLAY_RATE, 0), update -> {});
+    CommitResult result =
+        requireNonNull(
+            client.runJob(new JobSubmission(request, REPLAY_RATE, 0), update -> {}).result());
     double wallSeconds = (System.nanoTime() - startNanos) / 1e9;
-    reportRun(
-        label,
-        wallSeconds,
-        "%.1f CPU s".formatted(SuiteRunner.sumCpuSeconds(processes) - startCpuSeconds),
-        Table.at(environment, table).loadHead().metadata());
+    String details =
+        "%.1f CPU s, %d rows changed, %d rows and %d MB written"
+            .formatted(
+                SuiteRunner.sumCpuSeconds(processes) - startCpuSeconds,
+                result.removedRowCount(),
+                result.rowCount(),
+                result.sizeBytes() / 1_000_000);
+    if (method.writesVectors()) {
+      // The checker reads only data files.
+      client.runJob(
+          new JobSubmission(QueryRequest.ofCompaction("compact", table), 0, 0), update -> {});
+    }
+    reportRun(label, wallSeconds, details, Table.at(environment, table).loadHead().metadata());
   }
 
   /** Times a copy-on-write MERGE with hash distribution, or {@code rewrite_data_files}. */
@@ -156,7 +198,7 @@ public final class CorrectionRunner {
                 "CALL peer.system.register_table('%s', '%s')"
                     .formatted(
                         name,
-                        Table.at(environment, loadTable(client))
+                        Table.at(environment, loadTable(client, Map.of()))
                             .loadHead()
                             .metadata()
                             .metadataFileLocation()),
@@ -165,8 +207,7 @@ public final class CorrectionRunner {
                 scenario.isCompaction()
                     ? "CALL peer.system.rewrite_data_files(table => '%s', options => map('min-input-files', '2', 'max-concurrent-file-group-rewrites', '%s'))"
                         .formatted(name, 2 * coreCount)
-                    : "MERGE INTO %s t USING changes c ON t.event_id = c.event_id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
-                        .formatted(table)),
+                    : MERGE_FORMAT.formatted(table)),
             inputs);
     reportRun(
         label,
@@ -180,12 +221,11 @@ public final class CorrectionRunner {
     ResultChecker.Output output = checker.checkAndDeleteFiles(metadata);
     new TableDropper(Table.at(environment, Location.parse(metadata.location()))).dropTable(false);
     System.out.printf(
-        "%s %s: %.2f s, %s, %s files replaced; the table has %d rows in %d files of %d MB%n",
+        "%s %s: %.2f s, %s; the table has %d rows in %d files of %d MB%n",
         scenario,
         label,
         wallSeconds,
         details,
-        metadata.currentSnapshot().summary().get("deleted-data-files"),
         output.rowCount(),
         output.fileCount(),
         output.sizeBytes() / 1_000_000);
