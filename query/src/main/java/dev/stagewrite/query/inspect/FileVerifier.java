@@ -95,6 +95,32 @@ final class FileVerifier {
     }
   }
 
+  /** Reads each file of {@code input} with and without its delete files. */
+  RowChecksum sumDeletedRows(Engine engine, PinnedInput input) {
+    RowChecksum rows = RowChecksum.EMPTY;
+    try {
+      for (InputFile file : input.files()) {
+        rows =
+            rows.addRows(computeChecksum(engine, input.withFiles(List.of(file.withDeletes(null)))))
+                .subtractRows(computeChecksum(engine, input.withFiles(List.of(file))));
+      }
+    } catch (StagewriteException e) {
+      reportDamage(e, problems);
+    }
+    return rows;
+  }
+
+  private RowChecksum computeChecksum(Engine engine, PinnedInput input) {
+    try (FetchedInput fetched =
+        new InputFetcher(environment, scratchRoot).fetchInput(input, input.listColumnNames())) {
+      try {
+        return RowChecksum.compute(engine, fetched.getSelectSql(), input.columns());
+      } catch (StagewriteException e) {
+        throw fetched.explainFailure(e);
+      }
+    }
+  }
+
   /**
    * Reports missing or corrupt content as a problem. Any other failure, such as an outage, says
    * nothing about the table and is thrown.

@@ -164,6 +164,10 @@ final class InspectedVersion {
         CheckScope.of(job.getTable().getLocation().getName(), new UnprunedInputs(job).listNames()));
   }
 
+  InputSource openVersion() {
+    return openSnapshot(PinnedInput.TABLE_NAME, snapshot);
+  }
+
   private InputSource openBase(String name) {
     if (inspection.baseVersion() == UNKNOWN_VERSION) {
       throw StagewriteException.ofInvalidInput(

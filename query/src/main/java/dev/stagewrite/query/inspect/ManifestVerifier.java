@@ -9,18 +9,25 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.engine.Engine;
+import dev.stagewrite.input.InputFile;
+import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.query.inspect.FileVerifier.RecordedFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the files of a version into slices of its manifests, and verifies them. Thread-safe. */
 final class ManifestVerifier {
@@ -34,20 +41,42 @@ final class ManifestVerifier {
   private final InspectedVersion version;
   private final Environment environment;
 
-  /** The live entries of a manifest from {@code firstIndex} to before {@code endIndex}. */
-  record Slice(ManifestDescriptor manifest, int firstIndex, int endIndex, long sizeBytes) {}
+  /**
+   * The live entries of a manifest from {@code firstIndex} to before {@code endIndex}.
+   *
+   * @param filesWithDeletes those of them that have delete files; null if the version has none
+   */
+  record Slice(
+      ManifestDescriptor manifest,
+      int firstIndex,
+      int endIndex,
+      long sizeBytes,
+      @Nullable PinnedInput filesWithDeletes) {}
 
-  /** What some slices hold. {@code problems} are the first of {@code problemCount}. */
+  /**
+   * What some slices hold. {@code problems} are the first of {@code problemCount}.
+   *
+   * @param deletedRows those of {@code allRows} that delete files remove
+   */
   record VerificationSummary(
-      RowChecksum allRows, RowChecksum resultRows, int problemCount, List<String> problems) {
+      RowChecksum allRows,
+      RowChecksum deletedRows,
+      RowChecksum resultRows,
+      int problemCount,
+      List<String> problems) {
     static VerificationSummary ofProblems(Collection<String> problems) {
       return new VerificationSummary(
-          RowChecksum.EMPTY, RowChecksum.EMPTY, problems.size(), List.copyOf(problems));
+          RowChecksum.EMPTY,
+          RowChecksum.EMPTY,
+          RowChecksum.EMPTY,
+          problems.size(),
+          List.copyOf(problems));
     }
 
     VerificationSummary mergeSummary(VerificationSummary other) {
       return new VerificationSummary(
           allRows.addRows(other.allRows),
+          deletedRows.addRows(other.deletedRows),
           resultRows.addRows(other.resultRows),
           problemCount + other.problemCount,
           Stream.concat(problems.stream(), other.problems.stream())
@@ -70,7 +99,7 @@ final class ManifestVerifier {
                 problems)
             .orElse(List.of());
     Set<Location> locations = ConcurrentHashMap.newKeySet();
-    List<List<Long>> fileSizes =
+    List<List<InputFile>> filesByManifest =
         environment
             .parallelism()
             .limitTo(Runtime.getRuntime().availableProcessors())
@@ -82,27 +111,61 @@ final class ManifestVerifier {
                   files.stream()
                       .filter(file -> !locations.add(file.location()))
                       .forEach(file -> problems.accept(file.location() + " is listed twice"));
-                  return files.stream().map(RecordedFile::sizeBytes).toList();
+                  return files.stream()
+                      .map(file -> new InputFile(file.location(), file.sizeBytes(), null))
+                      .toList();
                 });
     long totalCost =
-        fileSizes.stream().flatMap(List::stream).mapToLong(size -> size + FILE_COST_BYTES).sum();
+        filesByManifest.stream()
+            .flatMap(List::stream)
+            .mapToLong(file -> file.sizeBytes() + FILE_COST_BYTES)
+            .sum();
     long sliceCost =
         Math.min(MAXIMUM_SLICE_BYTES, totalCost / SLICES_PER_SLOT / Math.max(1, slotCount));
+    Function<List<InputFile>, @Nullable PinnedInput> selectDeletes = readDeletes(problems);
     List<Slice> slices = new ArrayList<>();
     for (int index = 0; index < manifests.size(); index++) {
-      List<Long> sizes = fileSizes.get(index);
+      List<InputFile> files = filesByManifest.get(index);
       long sizeBytes = 0;
-      for (int firstIndex = 0, endIndex = 1; endIndex <= sizes.size(); endIndex++) {
-        sizeBytes += sizes.get(endIndex - 1);
-        if (endIndex == sizes.size()
+      for (int firstIndex = 0, endIndex = 1; endIndex <= files.size(); endIndex++) {
+        sizeBytes += files.get(endIndex - 1).sizeBytes();
+        if (endIndex == files.size()
             || sizeBytes + (endIndex - firstIndex) * FILE_COST_BYTES >= sliceCost) {
-          slices.add(new Slice(manifests.get(index), firstIndex, endIndex, sizeBytes));
+          slices.add(
+              new Slice(
+                  manifests.get(index),
+                  firstIndex,
+                  endIndex,
+                  sizeBytes,
+                  selectDeletes.apply(files.subList(firstIndex, endIndex))));
           firstIndex = endIndex;
           sizeBytes = 0;
         }
       }
     }
     return slices;
+  }
+
+  /** Returns a function that selects the files which have delete files, together with those. */
+  private Function<List<InputFile>, @Nullable PinnedInput> readDeletes(Consumer<String> problems) {
+    String deleteFileCount =
+        version.getSnapshot().summary().getOrDefault(SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0");
+    PinnedInput input =
+        deleteFileCount.equals("0")
+            ? null
+            : readMetadata(() -> version.openVersion().pinInput(List.of()), problems).orElse(null);
+    if (input == null) {
+      return files -> null;
+    }
+    Map<Location, InputFile> filesByLocation = new HashMap<>();
+    input.files().stream()
+        .filter(file -> file.deletes() != null)
+        .forEach(file -> filesByLocation.put(file.location(), file));
+    return files ->
+        input.withFiles(
+            files.stream()
+                .flatMap(file -> Stream.ofNullable(filesByLocation.get(file.location())))
+                .toList());
   }
 
   VerificationSummary verifySlice(Engine engine, Path scratchRoot, Slice slice) {
@@ -122,11 +185,19 @@ final class ManifestVerifier {
           summary.mergeSummary(
               new VerificationSummary(
                   rows,
+                  RowChecksum.EMPTY,
                   version.isResultFile(file.location()) ? rows : RowChecksum.EMPTY,
                   0,
                   List.of()));
     }
-    return summary.mergeSummary(VerificationSummary.ofProblems(problems));
+    PinnedInput filesWithDeletes = slice.filesWithDeletes();
+    RowChecksum deletedRows =
+        filesWithDeletes == null || !problems.isEmpty()
+            ? RowChecksum.EMPTY
+            : verifier.sumDeletedRows(engine, filesWithDeletes);
+    return summary.mergeSummary(
+        new VerificationSummary(
+            RowChecksum.EMPTY, deletedRows, RowChecksum.EMPTY, problems.size(), problems));
   }
 
   private List<RecordedFile> readEntries(ManifestDescriptor manifest) {

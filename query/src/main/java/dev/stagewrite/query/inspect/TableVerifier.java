@@ -11,10 +11,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.ScratchDirectory;
-import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
-import dev.stagewrite.input.fetch.FetchedInput;
-import dev.stagewrite.input.fetch.InputFetcher;
 import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.IcebergSource;
@@ -27,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -124,14 +120,7 @@ public final class TableVerifier {
               + "; the snapshot states "
               + recordedRowCount);
     }
-    RowChecksum liveRows =
-        areFilesIntact
-                && !snapshot
-                    .summary()
-                    .getOrDefault(SnapshotSummary.TOTAL_DELETE_FILES_PROP, "0")
-                    .equals("0")
-            ? subtractDeletedRows(allRows, table, head, snapshot, problems::add)
-            : allRows;
+    RowChecksum liveRows = allRows.subtractRows(summary.deletedRows());
     if (rerunJob != null && rerunJob.getPlan().mode() == WriteMode.REFRESH) {
       // The query of a refresh defines the rows that it kept as well.
       jobRows = liveRows;
@@ -165,52 +154,6 @@ public final class TableVerifier {
         jobRows.formatHashSum(),
         rerun.rowCount(),
         rerun.rowChecksum());
-  }
-
-  /** Reads each data file that has delete files with and without them. */
-  private static RowChecksum subtractDeletedRows(
-      RowChecksum allRows,
-      Table table,
-      TableHead head,
-      Snapshot snapshot,
-      Consumer<String> problems) {
-    Path scratchRoot = ScratchDirectory.getDefaultRoot();
-    InputFetcher fetcher = new InputFetcher(table.getEnvironment(), scratchRoot);
-    try (Engine engine = new Engine(scratchRoot, Runtime.getRuntime().availableProcessors())) {
-      PinnedInput input =
-          new IcebergSource(
-                  table.getEnvironment(),
-                  PinnedInput.TABLE_NAME,
-                  table.getLocation(),
-                  head.metadata(),
-                  snapshot)
-              .pinInput(List.of());
-      RowChecksum rows = allRows;
-      for (InputFile file : input.files()) {
-        if (file.deletes() != null) {
-          rows =
-              rows.subtractRows(
-                      computeChecksum(
-                          engine, fetcher, input.withFiles(List.of(file.withDeletes(null)))))
-                  .addRows(computeChecksum(engine, fetcher, input.withFiles(List.of(file))));
-        }
-      }
-      return rows;
-    } catch (StagewriteException e) {
-      FileVerifier.reportDamage(e, problems);
-      return allRows;
-    }
-  }
-
-  private static RowChecksum computeChecksum(
-      Engine engine, InputFetcher fetcher, PinnedInput input) {
-    try (FetchedInput fetched = fetcher.fetchInput(input, input.listColumnNames())) {
-      try {
-        return RowChecksum.compute(engine, fetched.getSelectSql(), input.columns());
-      } catch (StagewriteException e) {
-        throw fetched.explainFailure(e);
-      }
-    }
   }
 
   private List<VerificationSummary> verifyLocally(ManifestVerifier verifier, List<Slice> slices) {
