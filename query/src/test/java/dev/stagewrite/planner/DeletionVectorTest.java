@@ -15,6 +15,10 @@ import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.SizingSettings;
+import dev.stagewrite.plan.StageKind;
+import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.query.inspect.VerificationReport;
@@ -25,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.puffin.Puffin;
@@ -240,6 +245,31 @@ class DeletionVectorTest {
     changed.assertRowsAfter("DELETE FROM stagewrite_target WHERE part = 0 AND id <> 5");
     assertThat(changed.runJob(changed.createRequest("FROM e")).removedRowCount()).isEqualTo(200);
     changed.assertRowsAfter("CREATE OR REPLACE TABLE stagewrite_target AS FROM e");
+  }
+
+  @Test
+  void largeUpsertMergesTheExchangesOfItsKeysAndPositions() {
+    Job job;
+    System.setProperty(SizingSettings.SIZE_SCALE_PROPERTY, "1000000000000");
+    try {
+      job =
+          fixture.openJob(
+              changed
+                  .createRequest("SELECT id, part, 'new' AS note FROM e WHERE id % 3 = 0")
+                  .withUpsertKeys(List.of("id"))
+                  .withBroadcastLimitBytes(0L));
+    } finally {
+      System.clearProperty(SizingSettings.SIZE_SCALE_PROPERTY);
+    }
+    changed.runJob(job);
+
+    changed.assertRowsAfter("UPDATE stagewrite_target SET note = 'new' WHERE id % 3 = 0");
+    List<StagePlan> stages = QueryPlan.of(job).stages();
+    assertThat(
+            IntStream.range(0, stages.size())
+                .filter(index -> stages.get(index).kind() == StageKind.MERGE))
+        .hasSizeGreaterThan(2)
+        .allMatch(index -> job.findBatchCount(index).orElseThrow() > 0);
   }
 
   private CommitResult deleteRows(String condition) {

@@ -3,13 +3,10 @@ package dev.stagewrite.planner.adaptive;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.MergeStage;
 import dev.stagewrite.plan.QueryPlan;
-import dev.stagewrite.plan.RangePartitioning;
 import dev.stagewrite.plan.ReadMode;
-import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.ScanSource;
-import dev.stagewrite.plan.StageHints;
-import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.StageSource;
 import java.util.ArrayList;
@@ -23,7 +20,6 @@ import java.util.function.IntToLongFunction;
  * @param scanBatches for each stage, the batches that read its SPLIT scans
  */
 record MergeStages(QueryPlan plan, List<List<BatchDescription>> scanBatches) {
-  private static final String VIEW_NAME = "unmerged_rows";
 
   /** An exchange may need a merge stage if this multiple of its stage's input or output would. */
   private static final int SIZE_MARGIN = 2;
@@ -55,7 +51,7 @@ record MergeStages(QueryPlan plan, List<List<BatchDescription>> scanBatches) {
               batchCounts[index],
               policy.countReaders(
                   plan, index, getMaximumBytes, consumer -> scanBatches.get(consumer).size()))) {
-        stages.add(createStage(stage, sink, newIndexes[index]));
+        stages.add(MergeStage.createStage(stage, newIndexes[index]));
         batches.add(List.of());
       }
     }
@@ -108,32 +104,5 @@ record MergeStages(QueryPlan plan, List<List<BatchDescription>> scanBatches) {
             .map(filter -> filter.withSources(renumberSources(filter.sources(), newIndexes)))
             .toList(),
         scan.keyColumns());
-  }
-
-  private static StagePlan createStage(StagePlan producer, ExchangeSink sink, int producerStage) {
-    List<StageSource> sources = new ArrayList<>();
-    sources.add(
-        new ExchangeSource(
-            VIEW_NAME,
-            producerStage,
-            sink.keyColumns().isEmpty() ? ReadMode.SPLIT : ReadMode.PARTITIONED));
-    RangePartitioning ranges = sink.ranges();
-    if (ranges != null) {
-      producer.listExchanges(ReadMode.WHOLE).stream()
-          .filter(source -> ranges.quantilesSql().contains(source.viewName()))
-          .forEach(sources::add);
-    }
-    return new StagePlan(
-        StageKind.MERGE,
-        "FROM " + VIEW_NAME,
-        "merge the exchange, if it is large",
-        List.copyOf(sources),
-        sink,
-        producer.estimatedOutputBytes(),
-        producer.estimatedOutputBytes(),
-        // Its objects are replicated, so a loss never reaches the stages before it.
-        Reproducibility.NONE,
-        /* isOrderSensitive= */ true,
-        StageHints.NONE);
   }
 }

@@ -93,7 +93,10 @@ public final class StageResolver {
   private int createRecord(int stageIndex) {
     return job.createStageRecord(
             stageIndex,
-            corrections.decideStage(stageIndex).orElseGet(() -> decideStage(stageIndex)))
+            corrections
+                .decideStage(stageIndex)
+                .map(scan -> completeDecision(stageIndex, scan))
+                .orElseGet(() -> decideStage(stageIndex)))
         .batchCount();
   }
 
@@ -137,16 +140,9 @@ public final class StageResolver {
                 ((double) stage.estimatedOutputBytes()
                     * inputBytes
                     / Math.max(1, stage.estimatedInputBytes())));
-    // Partition counts derive from the planned slot count, so that the sides of a join have common
-    // bounds.
     stage =
-        new MergePolicy(new ExchangeSizer(plan.sizing()))
-            .assignPartitionCount(
-                plan,
-                stageIndex,
-                stage,
-                new MergePolicy.ProducerSizes(inputBytes, outputBytes, batchCount),
-                index -> job.getPlan().stages().get(index).inputCount());
+        assignPartitionCount(
+            stageIndex, stage, new MergePolicy.ProducerSizes(inputBytes, outputBytes, batchCount));
     Integer keyFilterStage = null;
     AdaptiveJoin nextJoin = AdaptiveJoin.findByProbe(plan, stageIndex).orElse(null);
     if (nextJoin != null) {
@@ -168,6 +164,30 @@ public final class StageResolver {
     }
     return createCheckedRecord(
         stageIndex, batchCount, StageDecision.of(stage, scanStage, batches, keyFilterStage));
+  }
+
+  private StageRecord completeDecision(int stageIndex, CorrectionResolver.FileBatches decided) {
+    int batchCount = decided.batches().size();
+    StagePlan stage =
+        assignPartitionCount(
+            stageIndex,
+            decided.plan(),
+            new MergePolicy.ProducerSizes(
+                decided.outputBytes(), decided.outputBytes(), batchCount));
+    return createCheckedRecord(
+        stageIndex, batchCount, StageDecision.of(stage, stageIndex, decided.batches(), null));
+  }
+
+  /** Counts derive from the planned slot count, so that the sides of a join have common bounds. */
+  private StagePlan assignPartitionCount(
+      int stageIndex, StagePlan stage, MergePolicy.ProducerSizes sizes) {
+    return new MergePolicy(new ExchangeSizer(stages.getPlan().sizing()))
+        .assignPartitionCount(
+            stages.getPlan(),
+            stageIndex,
+            stage,
+            sizes,
+            index -> job.getPlan().stages().get(index).inputCount());
   }
 
   /** A stored record is final, so a defect must be found before it is written. */

@@ -7,7 +7,6 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.StageRecord;
 import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.ExchangeSizes;
@@ -21,7 +20,6 @@ import dev.stagewrite.plan.PositionSink;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.RemovalSink;
 import dev.stagewrite.plan.SizingSettings;
-import dev.stagewrite.plan.StageDecision;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.correction.SearchRecord.Step;
 import java.util.Collection;
@@ -47,8 +45,15 @@ public final class CorrectionResolver {
   /** One batch decodes this many bytes of changed rows faster than another stage starts. */
   private static final long SINGLE_BATCH_CHANGE_BYTES = 64_000_000;
 
-  /** The keys of one exchange partition fit the hash table of a slot. */
-  private static final long PARTITION_ROW_COUNT = 8_000_000;
+  /** An estimate of the stored size of one key column or position in an exchange. */
+  private static final long EXCHANGED_VALUE_BYTES = 6;
+
+  /**
+   * The batches of a stage, which name whole files.
+   *
+   * @param outputBytes the estimated size of the stage's exchange, if it has one
+   */
+  public record FileBatches(StagePlan plan, List<BatchDescription> batches, long outputBytes) {}
 
   private final JobStages stages;
   private final ExchangeOutputs outputs;
@@ -65,8 +70,8 @@ public final class CorrectionResolver {
     this.divider = new FileDivider(sizing);
   }
 
-  /** Returns the record of a stage, or empty if the stage is decided as that of any query. */
-  public synchronized Optional<StageRecord> decideStage(int stageIndex) {
+  /** Returns the batches of a stage, or empty if the stage is decided as that of any query. */
+  public synchronized Optional<FileBatches> decideStage(int stageIndex) {
     List<StagePlan> plans = stages.getPlan().stages();
     if (plans.stream().noneMatch(stage -> stage.sink() instanceof PositionSink)) {
       return Optional.empty();
@@ -81,18 +86,17 @@ public final class CorrectionResolver {
     StagePlan plan = plans.get(stageIndex);
     Step step = search.steps().get(stageIndex - search.firstStage());
     if (plan.sink() instanceof RemovalSink sink) {
-      return createRecord(stageIndex, plan, divideRemovals(search, sink.writesVectors()));
+      return createBatches(plan, divideRemovals(search, sink.writesVectors()));
     }
     if (step == Step.REWRITE_FILES) {
-      return createRecord(stageIndex, plan, divideRewrite(search));
+      return createBatches(plan, divideRewrite(search));
     }
     SearchInput input = getSearchInput(search);
     if (input.isBroadcast()) {
       StagePlan broadcast = search.broadcastPlans().get(step);
       return broadcast == null
-          ? createRecord(stageIndex, plan, List.of())
-          : createRecord(
-              stageIndex,
+          ? createBatches(plan, List.of())
+          : createBatches(
               input.addResultFiles(broadcast),
               broadcast.sources().get(0).mode() == ReadMode.SPLIT
                   ? divider.divideSearch(input.candidates())
@@ -101,22 +105,25 @@ public final class CorrectionResolver {
     if (plan.listScans().isEmpty()) {
       return Optional.empty();
     }
+    boolean readsResult = step == Step.HASH_KEYS;
     List<BatchDescription> batches =
-        step == Step.HASH_KEYS
+        readsResult
             ? divider.divideResult(plan.sources().get(0).viewName(), input.resultFiles())
             : divider.divideSearch(input.candidates());
-    return createRecord(
-        stageIndex,
-        plan.withSink(((ExchangeSink) plan.sink()).withPartitionCount(countPartitions(input))),
-        batches.isEmpty() ? List.of(BatchDescription.EMPTY) : batches);
+    long rowCount =
+        readsResult
+            ? input.rowCount()
+            : input.candidates().stream().mapToLong(BaseFile::rowCount).sum();
+    return Optional.of(
+        new FileBatches(
+            plan,
+            batches.isEmpty() ? List.of(BatchDescription.EMPTY) : batches,
+            rowCount * EXCHANGED_VALUE_BYTES * ((ExchangeSink) plan.sink()).columns().size()));
   }
 
-  private static Optional<StageRecord> createRecord(
-      int stageIndex, StagePlan plan, List<BatchDescription> batches) {
-    return Optional.of(
-        new StageRecord(
-            batches.size(),
-            Json.MAPPER.valueToTree(StageDecision.of(plan, stageIndex, batches, null))));
+  private static Optional<FileBatches> createBatches(
+      StagePlan plan, List<BatchDescription> batches) {
+    return Optional.of(new FileBatches(plan, batches, 0));
   }
 
   private SearchInput getSearchInput(SearchRecord search) {
@@ -163,17 +170,6 @@ public final class CorrectionResolver {
         keys,
         search.files(),
         fitsBroadcast);
-  }
-
-  /** Returns the slot count times a power of two, as for any exchange. */
-  private int countPartitions(SearchInput input) {
-    long rowCount =
-        input.rowCount() + input.candidates().stream().mapToLong(BaseFile::rowCount).sum();
-    int count = sizing.slotCount();
-    while (count < rowCount / PARTITION_ROW_COUNT) {
-      count *= 2;
-    }
-    return Math.min(FileDivider.MAXIMUM_PARTITION_COUNT, count);
   }
 
   /** Equality deletes stay separate from a vector, and a removed file needs only its row count. */

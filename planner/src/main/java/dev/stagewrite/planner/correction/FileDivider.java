@@ -15,12 +15,12 @@ import java.util.stream.IntStream;
 /** Divides whole files into the batches of a row change or a compaction. */
 record FileDivider(SizingSettings sizing) {
   /**
-   * The most exchange partitions of the keys, and the most batches that read an upsert's result.
+   * The most batches that read an upsert's result, or at which the division of an exchange aims.
    */
-  static final int MAXIMUM_PARTITION_COUNT = 16_384;
+  private static final int MAXIMUM_BATCH_COUNT = 16_384;
 
   /** The most batches into which a stage record divides an exchange of uneven partitions. */
-  static final int RESERVED_BATCH_COUNT = 4 * MAXIMUM_PARTITION_COUNT;
+  static final int RESERVED_BATCH_COUNT = 4 * MAXIMUM_BATCH_COUNT;
 
   private static final long MINIMUM_BATCH_BYTES = 1_000_000;
   private static final long REWRITE_BATCH_BYTES = 160_000_000;
@@ -49,7 +49,7 @@ record FileDivider(SizingSettings sizing) {
         totalBytes ->
             Math.max(
                 chooseBatchBytes(totalBytes, SEARCH_BATCH_BYTES, 1),
-                totalBytes / MAXIMUM_PARTITION_COUNT + 1));
+                totalBytes / MAXIMUM_BATCH_COUNT + 1));
   }
 
   List<BatchDescription> divideRewrite(List<InputFile> files) {

@@ -36,6 +36,9 @@ import org.apache.iceberg.types.Types;
  * for each file. The job publishes those as deletion vectors, or copies the files without them.
  */
 public final class RowChangePlanner {
+  /** A smaller input has too few search batches for a merge of their exchange to pay. */
+  private static final long LARGE_INPUT_BYTES = 500_000_000_000L;
+
   private final Table table;
   private final Optional<TableHead> head;
   private final JobDefinition query;
@@ -107,7 +110,15 @@ public final class RowChangePlanner {
                 .orElseGet(() -> BaseVersion.Selection.createEmpty(schema));
     builder.putInput(selection.input());
     int firstStage = builder.getPlans().size();
-    SearchStages search = new SearchStages(firstStage, BaseFile.sumSizeBytes(selection.files()));
+    long baseSizeBytes = BaseFile.sumSizeBytes(selection.files());
+    long resultSizeBytes =
+        builder.getPlans().stream().mapToLong(StagePlan::estimatedOutputBytes).max().orElse(0);
+    SearchStages search =
+        new SearchStages(
+            firstStage,
+            baseSizeBytes,
+            builder.getSizing().scaleSize(Math.max(baseSizeBytes, resultSizeBytes))
+                >= LARGE_INPUT_BYTES);
     Integer sourceStage = null;
     List<Integer> searchDependencies = new ArrayList<>();
     if (selector instanceof RowSelector.Condition condition) {

@@ -36,9 +36,12 @@ record SearchRecord(
   /** The stages of a row change after those of its query, in order. A job has some of them. */
   enum Step {
     HASH_KEYS,
+    MERGE_KEYS,
     HASH_BASE_KEYS,
+    MERGE_BASE_KEYS,
     CHECK_KEYS,
     HASH_POSITIONS,
+    MERGE_POSITIONS,
     FIND_ROWS,
     REMOVE_ROWS,
     REWRITE_FILES

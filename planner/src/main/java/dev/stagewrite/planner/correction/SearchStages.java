@@ -7,6 +7,7 @@ import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.JoinFilter;
+import dev.stagewrite.plan.MergeStage;
 import dev.stagewrite.plan.PositionSink;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
@@ -46,10 +47,13 @@ final class SearchStages {
 
   private final int firstStage;
   private final long baseSizeBytes;
+  private final boolean mayMerge;
   private final Map<Step, StagePlan> plans = new EnumMap<>(Step.class);
   private final Map<Step, StagePlan> broadcastPlans = new EnumMap<>(Step.class);
 
-  SearchStages(int firstStage, long baseSizeBytes) {
+  /** {@code mayMerge} gives each exchange a merge stage, whose record decides whether it runs. */
+  SearchStages(int firstStage, long baseSizeBytes, boolean mayMerge) {
+    this.mayMerge = mayMerge;
     this.firstStage = firstStage;
     this.baseSizeBytes = baseSizeBytes;
   }
@@ -103,8 +107,9 @@ final class SearchStages {
     String items = String.join(", ", ChangeColumns.NAMES);
     String removedRows =
         "%s AS changes(%s) WHERE %s IS NOT NULL".formatted(CHANGES, items, ChangeColumns.FILE_ID);
-    plans.put(
+    addExchange(
         Step.HASH_POSITIONS,
+        Step.MERGE_POSITIONS,
         createStage(
             "SELECT " + items + " FROM " + removedRows,
             "hash the positions of the changed rows by file, if they are many",
@@ -137,15 +142,17 @@ final class SearchStages {
       List<Column> keys, List<String> sourceNames, StageSource source, List<JoinFilter> filters) {
     List<String> names = listNames(keys);
     List<ExchangeColumn> keyColumns = keys.stream().map(ExchangeColumn::of).toList();
-    plans.put(
+    addExchange(
         Step.HASH_KEYS,
+        Step.MERGE_KEYS,
         createStage(
             "SELECT " + formatNames(sourceNames) + " FROM " + KEYS,
             "hash the keys, if they are many",
             new ExchangeSink(keyColumns, names),
             source));
-    plans.put(
+    addExchange(
         Step.HASH_BASE_KEYS,
+        Step.MERGE_BASE_KEYS,
         createStage(
             "SELECT " + formatNames(names) + ", " + POSITION_ITEMS + " FROM " + BASE,
             "hash the table's keys, if the keys are many",
@@ -160,8 +167,9 @@ final class SearchStages {
       String operator,
       StageSource wholeSource,
       List<JoinFilter> filters) {
-    plans.put(
+    addExchange(
         Step.HASH_POSITIONS,
+        Step.MERGE_POSITIONS,
         createStage(
             "SELECT " + POSITION_ITEMS + " FROM " + formatJoin(keys, listNames(keys), operator),
             "join the hashed keys",
@@ -244,8 +252,18 @@ final class SearchStages {
   }
 
   private ExchangeSource readStep(String viewName, Step producer) {
-    return new ExchangeSource(
-        viewName, firstStage + List.copyOf(plans.keySet()).indexOf(producer), ReadMode.PARTITIONED);
+    return new ExchangeSource(viewName, getStageIndex(producer), ReadMode.PARTITIONED);
+  }
+
+  private int getStageIndex(Step step) {
+    return firstStage + List.copyOf(plans.keySet()).indexOf(step);
+  }
+
+  private void addExchange(Step step, Step mergeStep, StagePlan producer) {
+    plans.put(step, producer);
+    if (mayMerge) {
+      plans.put(mergeStep, MergeStage.createStage(producer, getStageIndex(step)));
+    }
   }
 
   private static List<ExchangeColumn> listPositionColumns() {
