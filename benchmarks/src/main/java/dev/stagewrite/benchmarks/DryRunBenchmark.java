@@ -1,8 +1,11 @@
 package dev.stagewrite.benchmarks;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.benchmarks.protocol.SimulatedStore;
 import dev.stagewrite.benchmarks.suite.Dataset;
 import dev.stagewrite.benchmarks.suite.SuiteQuery;
+import dev.stagewrite.benchmarks.suite.SyntheticExchanges;
 import dev.stagewrite.benchmarks.suite.SyntheticTable;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
@@ -10,7 +13,9 @@ import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RangeSink;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.ScratchDirectory;
@@ -64,6 +69,14 @@ public final class DryRunBenchmark implements Callable<Integer> {
   @Option(names = "--queries", split = ",", description = "Names of nightly queries.")
   private List<String> queryNames = List.of("nightly");
 
+  @Option(names = "--unordered-ids", description = "Give every row group the whole range of ids.")
+  private boolean hasUnorderedIds;
+
+  @Option(
+      names = "--stages",
+      description = "Also decide every stage from records of the estimated sizes, and print it.")
+  private boolean shouldDecideStages;
+
   private final Map<String, SyntheticTable> tables = new HashMap<>();
   private final SimulatedStore store = new SimulatedStore(false);
 
@@ -85,7 +98,8 @@ public final class DryRunBenchmark implements Callable<Integer> {
               new SyntheticTable(
                   engine,
                   files.max(Comparator.comparingLong(path -> path.toFile().length())).orElseThrow(),
-                  name.equals("shipments") ? fileCount / EVENT_FILES_PER_SHIPMENT_FILE : fileCount);
+                  name.equals("shipments") ? fileCount / EVENT_FILES_PER_SHIPMENT_FILE : fileCount,
+                  !hasUnorderedIds);
           tables.put(name, table);
           table.commitTable(environment, ROOT.resolve("nightly/" + name));
         }
@@ -115,6 +129,14 @@ public final class DryRunBenchmark implements Callable<Integer> {
           plan.stages().size(),
           plan.batchCount());
     }
+    if (shouldDecideStages) {
+      store.setLatency(Duration.ZERO);
+      new SyntheticExchanges(
+              requireNonNull(new QueryPlanner(environment, slotCount).openJob(request).job()))
+          .printStages();
+      store.deleteObjects(store.getLocations(request.table()));
+      store.setLatency(SimulatedStore.LATENCY);
+    }
   }
 
   /** Adds local files, and the data files of the synthetic tables, to the simulated store. */
@@ -131,6 +153,15 @@ public final class DryRunBenchmark implements Callable<Integer> {
       return file.isLocal() || !file.uri().endsWith(".parquet")
           ? null
           : tables.get(file.getKey().split("/", -1)[1]);
+    }
+
+    /** Drops the tables of exchange indexes, which have gigabytes and which only workers read. */
+    @Override
+    public Optional<String> putObject(
+        Location location, Payload payload, WriteCondition condition) {
+      return location.getName().startsWith("table-")
+          ? Optional.of("")
+          : super.putObject(location, payload, condition);
     }
 
     @Override

@@ -134,16 +134,15 @@ final class PartialFetch implements AutoCloseable {
 
   /** Returns the blocks in the order of their producers. No range may be missing. */
   BlockFile toBlockFile() {
-    List<BlockFile.Extent> extents = new ArrayList<>();
+    BlockFile.Builder extents = new BlockFile.Builder();
     for (int index = 0; index < offsets.length; index++) {
       long offset = offsets[index];
       for (Segment segment : copies.get(index).segments()) {
-        extents.add(
-            new BlockFile.Extent(segment.index(), offset, segment.length(), segment.rowCount()));
+        extents.addExtent(segment.index(), offset, segment.length(), segment.rowCount());
         offset += segment.length();
       }
     }
-    return new BlockFile(file.getPath(), extents);
+    return extents.build(file.getPath());
   }
 
   void deleteFile() {

@@ -1,7 +1,10 @@
 package dev.stagewrite.executor;
 
+import dev.stagewrite.engine.ResultStream;
 import dev.stagewrite.exchange.ExchangeWriter;
 import dev.stagewrite.exchange.FetchedExchange;
+import dev.stagewrite.exchange.PartitionWindow;
+import dev.stagewrite.exchange.RefinedRows;
 import dev.stagewrite.exchange.block.BlockFile;
 import dev.stagewrite.exchange.block.BlockScanFunction;
 import dev.stagewrite.exchange.block.RowType;
@@ -19,6 +22,7 @@ import dev.stagewrite.plan.RowOrder;
  * range}.
  *
  * @param sortedRows the memory that the passes over a sorted source share
+ * @param refinedRows the rows as the passes share them, if those are many for each partition
  */
 record ExchangeScan(
     QueryPlan plan,
@@ -26,7 +30,8 @@ record ExchangeScan(
     ExchangeSink sink,
     FetchedExchange rows,
     ExchangeRange range,
-    SortedRows sortedRows)
+    SortedRows sortedRows,
+    RefinedRows refinedRows)
     implements BatchSource {
 
   @Override
@@ -34,9 +39,21 @@ record ExchangeScan(
     BlockScanFunction function = query.reserveExchangeFunction();
     RowType rowType = query.getEngine().getRowType(sink);
     ExchangeRange passRange = query.getPass().selectRange(range);
-    boolean hasOtherRows =
-        source.mode() == ReadMode.PARTITIONED && !passRange.isAlignedWith(sink.partitionCount());
-    BlockFile blocks = selectBlocks(query.getPass());
+    boolean isAligned =
+        source.mode() != ReadMode.PARTITIONED || passRange.isAlignedWith(sink.partitionCount());
+    if (!isAligned && sink.ranges() != null) {
+      throw new IllegalStateException(
+          passRange + " divides one of " + sink.partitionCount() + " sort ranges");
+    }
+    boolean isRefined =
+        source.mode() == ReadMode.PARTITIONED
+            && countRows() > 0
+            && query.getPass().needsRefinement(range);
+    boolean hasOtherRows = !isAligned && !isRefined;
+    BlockFile blocks =
+        isRefined
+            ? refineRows(query.getEngine(), function, passRange)
+            : selectBlocks(query.getPass());
     RowOrder order = source.order();
     boolean isSortedOnHeap =
         order != null && sortOnHeap(query.getEngine(), function, blocks, order);
@@ -65,6 +82,36 @@ record ExchangeScan(
       function.runWithFile(
           rowType, blocks, query.getEngine().getSettings().threadCount(), statements);
     }
+  }
+
+  /**
+   * Returns the rows of {@code passRange}, after dividing all rows into its parts if no earlier
+   * pass has.
+   */
+  private BlockFile refineRows(
+      BatchEngine engine, BlockScanFunction function, ExchangeRange passRange) {
+    PartitionWindow window = PartitionWindow.of(range, passRange.partCount());
+    if (!refinedRows.hasWindow(window)) {
+      RowType rowType = engine.getRowType(sink);
+      String sql =
+          "SELECT *, "
+              + ExchangeWriter.formatHash(sink)
+              + " "
+              + function.formatSelect()
+              + (range.isAlignedWith(sink.partitionCount())
+                  ? ""
+                  : " WHERE " + ExchangeWriter.formatRangeCondition(sink, range));
+      function.runWithFile(
+          rowType,
+          rows.getBlocks(),
+          1,
+          () -> {
+            try (ResultStream hashedRows = new ResultStream(engine.getEngine(), sql)) {
+              refinedRows.loadRows(hashedRows, rowType, window);
+            }
+          });
+    }
+    return refinedRows.selectBlocks(passRange);
   }
 
   /** Returns false if the rows need DuckDB's sort, which can spill. */
@@ -109,6 +156,7 @@ record ExchangeScan(
   @Override
   public void close() {
     sortedRows.close();
+    refinedRows.close();
     rows.close();
   }
 }

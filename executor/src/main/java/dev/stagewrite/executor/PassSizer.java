@@ -1,7 +1,9 @@
 package dev.stagewrite.executor;
 
 import dev.stagewrite.plan.ExchangeRange;
+import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.TableSink;
 import java.util.List;
 
 /**
@@ -17,6 +19,20 @@ final class PassSizer {
    */
   private static final double MAXIMUM_REPEATED_FRACTION = 0.125;
 
+  /**
+   * A pass of more rows is so far beyond the CPU cache that dividing the batch's rows first pays.
+   */
+  private static final long LARGE_PASS_ROW_COUNT = 2_000_000;
+
+  /**
+   * Passes of this many rows fit a slot's memory, which matters more than the work that they
+   * repeat.
+   */
+  private static final long MAXIMUM_PASS_ROW_COUNT = 8_000_000;
+
+  /** More passes would leave the blocks of refined rows small. */
+  private static final int MAXIMUM_REFINED_PASS_COUNT = 512;
+
   private PassSizer() {}
 
   /** Returns the number of passes for a divisible task, whose stage has {@code sources}. */
@@ -26,22 +42,56 @@ final class PassSizer {
     long rowCount = sumRows(sources, 1);
     // Passes of uneven size must all fit the heap of a sort.
     long passRowCount = task.readsSortRanges() ? PASS_ROW_COUNT / 2 : PASS_ROW_COUNT;
-    int passCount = (int) Math.min(range.endPart() - range.firstPart(), rowCount / passRowCount);
+    long usefulCount = rowCount / passRowCount;
     if (stage.hints().unreducedSql() != null) {
-      passCount =
-          (int)
+      usefulCount =
+          (long)
               Math.min(
-                  passCount,
+                  (double) usefulCount,
                   MAXIMUM_REPEATED_FRACTION
                       * (double) stage.estimatedInputBytes()
                       / (stage.estimatedOutputBytes() + 1.0));
     }
+    int partCount = range.endPart() - range.firstPart();
+    int passCount = (int) Math.min(partCount, usefulCount);
     while (passCount > 1
         && (double) (sumRows(sources, passCount) - rowCount)
             > MAXIMUM_REPEATED_FRACTION * (double) rowCount) {
       passCount /= 2;
     }
-    return Math.max(1, passCount);
+    passCount = Math.max(1, passCount);
+    int factor =
+        rowCount / passCount >= LARGE_PASS_ROW_COUNT && canRefine(stage, sources)
+            ? chooseRefinedCount(sources, rowCount, usefulCount) / partCount
+            : 0;
+    return factor >= Pass.MINIMUM_REFINEMENT_FACTOR ? factor * partCount : passCount;
+  }
+
+  /** No hash divides a sort range, and the writer of table partitions has no hash table. */
+  private static boolean canRefine(StagePlan stage, List<BatchSource> sources) {
+    return !(stage.sink() instanceof TableSink sink
+            && sink.arrangement() == TableSink.Arrangement.TABLE_PARTITIONS)
+        && sources.stream()
+            .noneMatch(
+                source -> source instanceof ExchangeScan scan && scan.sink().ranges() != null);
+  }
+
+  private static int chooseRefinedCount(
+      List<BatchSource> sources, long rowCount, long usefulCount) {
+    long repeatedRowCount =
+        sources.stream()
+            .filter(
+                source ->
+                    !(source instanceof ExchangeScan scan
+                        && scan.source().mode() == ReadMode.PARTITIONED))
+            .mapToLong(BatchSource::countRows)
+            .sum();
+    long count =
+        Math.min(
+            usefulCount,
+            (long) (MAXIMUM_REPEATED_FRACTION * (double) rowCount / (repeatedRowCount + 1.0)));
+    return (int)
+        Math.min(MAXIMUM_REFINED_PASS_COUNT, Math.max(count, rowCount / MAXIMUM_PASS_ROW_COUNT));
   }
 
   private static long sumRows(List<BatchSource> sources, int passCount) {

@@ -5,6 +5,7 @@ import dev.stagewrite.exchange.ExchangeFetcher;
 import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.FetchedExchange;
 import dev.stagewrite.exchange.OutputHandle;
+import dev.stagewrite.exchange.RefinedRows;
 import dev.stagewrite.exchange.block.SortedRows;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.InputFetcher;
@@ -39,6 +40,7 @@ final class SourceFetcher implements AutoCloseable {
   private final JoinFilterEvaluator joinFilters;
 
   private final long sortHeapBytes;
+  private final Path scratchRoot;
   private final InputFetcher inputFetcher;
   private final ExchangeFetcher exchangeFetcher;
 
@@ -64,6 +66,7 @@ final class SourceFetcher implements AutoCloseable {
   SourceFetcher(JobStages stages, EnginePool engines, Path scratchRoot, long sortHeapBytes) {
 
     this.sortHeapBytes = sortHeapBytes;
+    this.scratchRoot = scratchRoot;
     Job job = stages.getJob();
     this.outputs = new ExchangeOutputs(stages);
     this.joinFilters =
@@ -168,7 +171,8 @@ final class SourceFetcher implements AutoCloseable {
           sink,
           FetchedExchange.EMPTY,
           ExchangeRange.ofAll(0),
-          new SortedRows(sortHeapBytes));
+          new SortedRows(sortHeapBytes),
+          new RefinedRows(scratchRoot));
     }
     return new ExchangeScan(
         plan,
@@ -176,7 +180,8 @@ final class SourceFetcher implements AutoCloseable {
         sink,
         exchangeFetcher.fetchRange(output, source, range, checkCancellation),
         range,
-        new SortedRows(sortHeapBytes));
+        new SortedRows(sortHeapBytes),
+        new RefinedRows(scratchRoot));
   }
 
   @Override

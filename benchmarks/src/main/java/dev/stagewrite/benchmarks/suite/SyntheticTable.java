@@ -56,9 +56,15 @@ public final class SyntheticTable {
   private final int fileCount;
   private final long rowGroupBytes;
   private final int rowGroupCount;
+  private final boolean hasOrderedIds;
 
-  /** Describes {@code fileCount} files of 160 MB with the columns of {@code templateFile}. */
-  public SyntheticTable(Engine engine, Path templateFile, int fileCount) throws IOException {
+  /**
+   * Describes {@code fileCount} files of 160 MB with the columns of {@code templateFile}. Unless
+   * {@code hasOrderedIds}, every row group has the whole range of ids.
+   */
+  public SyntheticTable(Engine engine, Path templateFile, int fileCount, boolean hasOrderedIds)
+      throws IOException {
+    this.hasOrderedIds = hasOrderedIds;
     this.fileCount = fileCount;
     schema = ParquetImporter.readSchema(engine, templateFile);
     template =
@@ -163,6 +169,12 @@ public final class SyntheticTable {
     if (chunk.getType() == Type.INT32) {
       ByteBuffer date = Conversions.toByteBuffer(field.type(), (int) day);
       return statistics.setMin_value(date).setMax_value(date);
+    }
+    if (!hasOrderedIds && ID_NAMES.contains(field.name())) {
+      return statistics
+          .setMin_value(Conversions.toByteBuffer(field.type(), 0L))
+          .setMax_value(
+              Conversions.toByteBuffer(field.type(), (long) fileCount * rowGroupCount * span));
     }
     // Adjacent row groups overlap by a tenth of their ids.
     long lower =

@@ -5,19 +5,20 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Iterator;
-import java.util.List;
 
 /** The concatenated bytes of the extents of a {@link BlockFile}. */
 final class ExtentStream extends InputStream {
   private final FileChannel channel;
-  private final Iterator<BlockFile.Extent> extents;
+  private final long[] offsets;
+  private final long[] lengths;
+  private int nextIndex;
   private long position;
   private long end;
 
-  ExtentStream(Path path, List<BlockFile.Extent> extents) throws IOException {
+  ExtentStream(Path path, long[] offsets, long[] lengths) throws IOException {
     this.channel = FileChannel.open(path);
-    this.extents = extents.iterator();
+    this.offsets = offsets;
+    this.lengths = lengths;
   }
 
   @Override
@@ -29,12 +30,11 @@ final class ExtentStream extends InputStream {
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
     while (position == end) {
-      if (!extents.hasNext()) {
+      if (nextIndex == offsets.length) {
         return -1;
       }
-      BlockFile.Extent extent = extents.next();
-      position = extent.offset();
-      end = position + extent.length();
+      position = offsets[nextIndex];
+      end = position + lengths[nextIndex++];
     }
     int count =
         channel.read(

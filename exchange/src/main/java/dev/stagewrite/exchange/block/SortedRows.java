@@ -104,7 +104,7 @@ public final class SortedRows implements AutoCloseable {
     try (DataInputStream stream = file.openStream()) {
       stream.readFully(bytes, 0, length);
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the exchanged rows in " + file.path(), e);
+      throw new UncheckedIOException("Cannot read the exchanged rows in " + file.getPath(), e);
     }
     List<Block> blocks = new ArrayList<>();
     for (int offset = 0; offset < length; ) {
