@@ -38,22 +38,8 @@ record ExchangeScan(
   public void runWithView(BatchQuery query, Runnable statements) {
     BlockScanFunction function = query.reserveExchangeFunction();
     RowType rowType = query.getEngine().getRowType(sink);
-    ExchangeRange passRange = query.getPass().selectRange(range);
-    boolean isAligned =
-        source.mode() != ReadMode.PARTITIONED || passRange.isAlignedWith(sink.partitionCount());
-    if (!isAligned && sink.ranges() != null) {
-      throw new IllegalStateException(
-          passRange + " divides one of " + sink.partitionCount() + " sort ranges");
-    }
-    boolean isRefined =
-        source.mode() == ReadMode.PARTITIONED
-            && countRows() > 0
-            && query.getPass().needsRefinement(range);
-    boolean hasOtherRows = !isAligned && !isRefined;
-    BlockFile blocks =
-        isRefined
-            ? refineRows(query.getEngine(), function, passRange)
-            : selectBlocks(query.getPass());
+    PassRows passRows = PassRows.of(this, query, function);
+    BlockFile blocks = passRows.blocks();
     RowOrder order = source.order();
     boolean isSortedOnHeap =
         order != null && sortOnHeap(query.getEngine(), function, blocks, order);
@@ -63,13 +49,12 @@ record ExchangeScan(
             plan,
             source,
             sink,
-            function.formatSelect()
-                + (hasOtherRows
-                    ? " WHERE " + ExchangeWriter.formatRangeCondition(sink, passRange)
-                    : "")
+            passRows.sql()
                 + (order == null || isSortedOnHeap ? "" : " ORDER BY " + order.termsSql())));
     query.addSignature(rowType);
-    if (!hasOtherRows && source.inputName() == null && (order == null || isSortedOnHeap)) {
+    if (!passRows.hasOtherRows()
+        && source.inputName() == null
+        && (order == null || isSortedOnHeap)) {
       query.setDirectView(
           new DirectView(
               source.viewName(),
@@ -88,8 +73,7 @@ record ExchangeScan(
    * Returns the rows of {@code passRange}, after dividing all rows into its parts if no earlier
    * pass has.
    */
-  private BlockFile refineRows(
-      BatchEngine engine, BlockScanFunction function, ExchangeRange passRange) {
+  BlockFile refineRows(BatchEngine engine, BlockScanFunction function, ExchangeRange passRange) {
     PartitionWindow window = PartitionWindow.of(range, passRange.partCount());
     if (!refinedRows.hasWindow(window)) {
       RowType rowType = engine.getRowType(sink);

@@ -15,9 +15,16 @@ import dev.stagewrite.plan.ReadMode;
 record PassRows(BlockFile blocks, boolean hasOtherRows, String sql) {
   static PassRows of(ExchangeScan scan, BatchQuery query, BlockScanFunction function) {
     ExchangeRange range = query.getPass().selectRange(scan.range());
-    boolean hasOtherRows =
-        scan.source().mode() == ReadMode.PARTITIONED
-            && !range.isAlignedWith(scan.sink().partitionCount());
+    boolean isPartitioned = scan.source().mode() == ReadMode.PARTITIONED;
+    boolean hasOtherRows = isPartitioned && !range.isAlignedWith(scan.sink().partitionCount());
+    if (hasOtherRows && scan.sink().ranges() != null) {
+      throw new IllegalStateException(
+          range + " divides one of " + scan.sink().partitionCount() + " sort ranges");
+    }
+    if (isPartitioned && scan.countRows() > 0 && query.getPass().needsRefinement(scan.range())) {
+      return new PassRows(
+          scan.refineRows(query.getEngine(), function, range), false, function.formatSelect());
+    }
     return new PassRows(
         scan.selectBlocks(query.getPass()),
         hasOtherRows,

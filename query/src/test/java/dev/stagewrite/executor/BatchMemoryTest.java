@@ -165,6 +165,30 @@ class BatchMemoryTest {
   }
 
   @Test
+  void largePartitionIsRefinedAndNeitherSpillsNorLosesTheOrderOfAKey() {
+    int rows =
+        fixture.addStage(
+            "SELECT hash(range % 1200000) AS k, range AS v FROM range(2400000)", List.of("k"));
+    int result =
+        fixture.addStage(
+            "SELECT * FROM (SELECT k, first(v) AS a, last(v) AS b FROM x GROUP BY k) WHERE a % 1000 = 0 OR b - a <> 1200000",
+            List.of(), new ExchangeSource("x", rows, ReadMode.PARTITIONED));
+    Job job = fixture.openJob(new SizingSettings(1, Long.MAX_VALUE, 0), true);
+    try (BatchRunner runner = new BatchRunner(job, directory, SLOT_BYTES)) {
+      JobRunner.runBatches(runner, List.of(0));
+      try (Batch batch = runner.createBatch(JobRunner.resolveBatches(job, result).get(0))) {
+        batch.fetchInput();
+        batch.computeResult();
+        batch.stageResult(() -> {});
+        assertThat(batch.getSpilledBytes()).isZero();
+      }
+    }
+    new Committer(job).commitJob();
+    assertThat(fixture.queryTable("SELECT count(*) || ' ' || count_if(b - a = 1200000) FROM t"))
+        .containsExactly("1200 1200");
+  }
+
+  @Test
   void givesAHotKeyTheMemoryOfIdleSlots() {
     assertThat(
             runStage(

@@ -8,7 +8,9 @@ import dev.stagewrite.core.maintenance.ExchangeReleaser;
 import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
+import dev.stagewrite.plan.ExchangeRange;
 import dev.stagewrite.plan.JobStages;
+import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StageKind;
@@ -126,6 +128,14 @@ class MergedExchangeTest extends QueryTestBase {
         .anyMatch(batch -> batch.ranges().values().iterator().next().firstProducer() == 256);
     assertThat(new ExchangeOutputs(stages).resolveOutput(0).measureRows().readCount())
         .isLessThan(10);
+    MergeRanges ranges = new MergeRanges(stages, 1);
+    assertThat(ranges.findReaders(0)).isNotEqualTo(ranges.findReaders(299));
+    for (int batchIndex : JobRunner.resolveBatches(job, 1)) {
+      ExchangeRange range = stages.readBatch(batchIndex, null).ranges().values().iterator().next();
+      assertThat(IntStream.range(range.firstProducer(), range.endProducer()))
+          .map(producer -> ranges.findReaders(producer).orElseThrow())
+          .allMatch(readers -> readers.first() <= batchIndex && batchIndex < readers.end());
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.exchange.StageCopies;
+import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.planner.QueryExplanation;
 import dev.stagewrite.planner.QueryJobOpener;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -55,6 +56,13 @@ interface JobBackend extends AutoCloseable {
     /** Reads where the exchange data of a stage's batches outside {@code missingOffsets} is. */
     default StageCopies readCopies(int stageIndex, BitSet missingOffsets) {
       return StageCopies.NONE;
+    }
+
+    /**
+     * As {@link JobListener#findMergeBatches}, for the stages resolved so far. It sends no request.
+     */
+    default Optional<MergeRanges.Readers> findMergeBatches(int batchIndex) {
+      return Optional.empty();
     }
 
     /** Returns the DuckDB version that the batches need (rule 17), if they need one. */

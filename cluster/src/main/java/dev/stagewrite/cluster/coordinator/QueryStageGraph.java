@@ -5,11 +5,14 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.exchange.StageCopies;
 import dev.stagewrite.plan.JobStages;
+import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.adaptive.StageResolver;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 
@@ -19,6 +22,7 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   private final QueryPlan plan;
   private final StageResolver resolver;
   private final CopyTracker copies;
+  private final Map<Integer, MergeRanges> rangesByProducerStage = new ConcurrentHashMap<>();
 
   QueryStageGraph(Job job, IntSupplier countSlots) {
     this.job = job;
@@ -36,6 +40,19 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   @Override
   public void resolveStages(IntPredicate isStageComplete) {
     resolver.resolveStages(isStageComplete);
+    for (int index = 0; index < plan.stages().size(); index++) {
+      if (plan.hasMergeStage(index)
+          && job.getKnownBatchCount(index + 1).isPresent()
+          && !rangesByProducerStage.containsKey(index)) {
+        rangesByProducerStage.put(index, new MergeRanges(new JobStages(job), index + 1));
+      }
+    }
+  }
+
+  @Override
+  public Optional<MergeRanges.Readers> findMergeBatches(int batchIndex) {
+    return Optional.ofNullable(rangesByProducerStage.get(job.getPlan().getStageIndex(batchIndex)))
+        .flatMap(ranges -> ranges.findReaders(batchIndex));
   }
 
   @Override

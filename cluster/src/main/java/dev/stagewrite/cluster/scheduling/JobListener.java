@@ -3,7 +3,9 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.plan.MergeRanges;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Receives the events of one job. It is called under the scheduler's monitor, and must not block.
@@ -28,4 +30,11 @@ public interface JobListener {
 
   /** Returns the stages that may read the exchange data of a stage. */
   List<Integer> listReaders(int stageIndex);
+
+  /**
+   * Returns the only batches that read a batch's exchange data, if a merge stage has taken it over.
+   */
+  default Optional<MergeRanges.Readers> findMergeBatches(int batchIndex) {
+    return Optional.empty();
+  }
 }

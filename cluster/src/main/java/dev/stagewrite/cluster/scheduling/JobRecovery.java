@@ -153,10 +153,11 @@ final class JobRecovery {
     IntPredicate isNeeded =
         index ->
             neededByStage.computeIfAbsent(
-                job.getStage(index),
-                stage ->
-                    job.listener.listReaders(stage.stageIndex).stream()
-                        .anyMatch(job::isUnfinished));
+                    job.getStage(index),
+                    stage ->
+                        job.listener.listReaders(stage.stageIndex).stream()
+                            .anyMatch(job::isUnfinished))
+                && job.listener.findMergeBatches(index).map(job::isUnfinished).orElse(true);
     if (loadingStageCount == 0) {
       for (int index : copies.listBatches(lostHolders)) {
         if (!job.isMissing(index) && !abandonedIndexes.contains(index) && isNeeded.test(index)) {

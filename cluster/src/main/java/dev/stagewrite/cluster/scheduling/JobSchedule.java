@@ -8,6 +8,7 @@ import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerVersions;
+import dev.stagewrite.plan.MergeRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -126,6 +127,12 @@ public final class JobSchedule {
   boolean isUnfinished(int stageIndex) {
     StageSchedule stage = stagesByStageIndex.get(stageIndex);
     return stage == null || stage.hasMissingBatch();
+  }
+
+  /** Returns whether some of {@code batches} have yet to be opened, or are missing or lost. */
+  boolean isUnfinished(MergeRanges.Readers batches) {
+    StageSchedule stage = stagesByStageIndex.get(batches.stageIndex());
+    return stage == null || stage.hasMissingBatch(batches.first(), batches.end());
   }
 
   /** Returns whether a worker knows the job's record formats and has its engine (rule 17). */

@@ -84,6 +84,11 @@ final class StageSchedule {
     return !missingOffsets.isEmpty();
   }
 
+  boolean hasMissingBatch(int firstIndex, int endIndex) {
+    int offset = missingOffsets.nextSetBit(firstIndex - firstBatchIndex);
+    return offset >= 0 && offset < endIndex - firstBatchIndex;
+  }
+
   void addBlockedCount(WorkerSession worker, int increment) {
     if (blockedCounts.merge(worker, increment, Integer::sum) == 0) {
       blockedCounts.remove(worker);

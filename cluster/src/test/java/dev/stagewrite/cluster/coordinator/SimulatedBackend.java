@@ -26,6 +26,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import dev.stagewrite.exchange.StageCopies;
+import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.planner.QueryExplanation;
 import dev.stagewrite.planner.QueryJobOpener;
 import dev.stagewrite.planner.adaptive.StageGraph;
@@ -76,6 +77,7 @@ final class SimulatedBackend implements JobBackend {
     int batchIndex = assignment.batchIndex();
     int stageIndex = job.getPlan().getStageIndex(batchIndex);
     Stage stage = job.getPlan().stages().get(stageIndex);
+    job.findBatchCount(stageIndex);
     ObjectStore store = job.getTable().getStore();
     boolean isRecovery = assignment.kind() == Assignment.Kind.RECOVERY;
     long value =
@@ -85,6 +87,11 @@ final class SimulatedBackend implements JobBackend {
     for (int dependency : stage.dependencies()) {
       int firstIndex = job.getPlan().stages().get(dependency).firstBatchIndex();
       for (int offset = 0; offset < job.findBatchCount(dependency).orElseThrow(); offset++) {
+        if (findMergeBatch(job, firstIndex + offset)
+            .filter(reader -> reader.first() != batchIndex)
+            .isPresent()) {
+          continue;
+        }
         Fragment input = job.findFragment(firstIndex + offset, null).orElseThrow();
         if (store.headObject(input.files().get(0).location()).isEmpty()) {
           return job.findFragment(batchIndex, null)
@@ -111,6 +118,27 @@ final class SimulatedBackend implements JobBackend {
         attempt.stageFragment(Json.MAPPER.valueToTree(value)).orElse(null),
         null,
         false);
+  }
+
+  /**
+   * A replicated stage that alone reads the single copies of the stage before it is a merge stage.
+   */
+  private static Optional<MergeRanges.Readers> findMergeBatch(Job job, int batchIndex) {
+    int stageIndex = job.getPlan().getStageIndex(batchIndex);
+    if (SimulatedDisks.isReplicated(stageIndex)
+        || !job.getPlan()
+            .streamDependents(stageIndex)
+            .boxed()
+            .toList()
+            .equals(List.of(stageIndex + 1))
+        || job.getPlan().stages().get(stageIndex + 1).isPublished()
+        || job.getKnownBatchCount(stageIndex + 1).orElse(0) == 0) {
+      return Optional.empty();
+    }
+    int readerIndex =
+        job.getPlan().stages().get(stageIndex + 1).firstBatchIndex()
+            + batchIndex % job.getKnownBatchCount(stageIndex + 1).orElseThrow();
+    return Optional.of(new MergeRanges.Readers(stageIndex + 1, readerIndex, readerIndex + 1));
   }
 
   private static WorkerMessage.Report reportLoss(
@@ -206,6 +234,11 @@ final class SimulatedBackend implements JobBackend {
                 new StageRecord(environment.random().nextInt(5), Json.MAPPER.createObjectNode()));
           }
         }
+      }
+
+      @Override
+      public Optional<MergeRanges.Readers> findMergeBatches(int batchIndex) {
+        return findMergeBatch(job, batchIndex);
       }
 
       @Override

@@ -12,6 +12,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.exchange.StageCopies;
+import dev.stagewrite.plan.MergeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,23 @@ class LossRecoveryTest extends SchedulerFixture {
         .containsExactlyInAnyOrderElementsOf(lostIndexes);
     assertThat(new FakeWorker(1).replacements).hasSameElementsAs(first.replacements);
     assertThat(collectedIndexes).hasSize(6);
+  }
+
+  @Test
+  void recomputesOnlyTheProducersOfUnfinishedMergeBatches() {
+    JobSchedule job = addJob(6);
+    List<Integer> lostIndexes = finishStage();
+    openStage(job, 1, 100, 50);
+    Assignment merged = first.held.get(0);
+    reportSuccess(first, merged);
+    mergeBatchesByProducer.put(
+        lostIndexes.get(0),
+        new MergeRanges.Readers(1, merged.batchIndex(), merged.batchIndex() + 1));
+    mergeBatchesByProducer.put(
+        lostIndexes.get(1), new MergeRanges.Readers(1, merged.batchIndex() + 1, 150));
+    disconnectWorker();
+
+    assertThat(listRecoveries()).containsExactly(lostIndexes.get(1));
   }
 
   @Test

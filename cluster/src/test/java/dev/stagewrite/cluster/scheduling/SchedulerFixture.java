@@ -14,10 +14,14 @@ import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.plan.MergeRanges;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +39,7 @@ abstract class SchedulerFixture {
   final List<List<Integer>> restarts = new ArrayList<>();
   boolean isCommitterStalled;
   boolean isPublishing = true;
+  final Map<Integer, MergeRanges.Readers> mergeBatchesByProducer = new HashMap<>();
 
   final class FakeWorker {
     final List<Assignment> held = new ArrayList<>();
@@ -163,6 +168,11 @@ abstract class SchedulerFixture {
               @Override
               public List<Integer> listReaders(int stageIndex) {
                 return List.of(stageIndex + 1);
+              }
+
+              @Override
+              public Optional<MergeRanges.Readers> findMergeBatches(int batchIndex) {
+                return Optional.ofNullable(mergeBatchesByProducer.get(batchIndex));
               }
 
               @Override

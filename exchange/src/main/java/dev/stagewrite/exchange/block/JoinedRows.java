@@ -73,7 +73,7 @@ public final class JoinedRows extends HeapRows {
         return false;
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the exchanged rows in " + buildFile.path(), e);
+      throw new UncheckedIOException("Cannot read the exchanged rows in " + buildFile.getPath(), e);
     }
     table.loadKeys(
         buildRows.getWords(build.keyIndex()),

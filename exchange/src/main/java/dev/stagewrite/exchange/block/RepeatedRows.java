@@ -72,7 +72,7 @@ public final class RepeatedRows extends HeapRows {
     try {
       return DecodedRows.supportsType(rowType) && rows.loadFile(rowType, file, limitBytes);
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the exchanged rows in " + file.path(), e);
+      throw new UncheckedIOException("Cannot read the exchanged rows in " + file.getPath(), e);
     }
   }
 

@@ -32,6 +32,9 @@ final class MergeDivider {
    */
   private static final int HOT_PARTITION_FACTOR = 4;
 
+  /** A batch above this multiple of the intended size is divided by its producers. */
+  private static final double MAXIMUM_SIZE_FACTOR = 1.4;
+
   private final MergePolicy policy;
   private final ExchangeSource source;
   private final DirectOutput output;
@@ -146,14 +149,18 @@ final class MergeDivider {
               parts.end(),
               partBytes.length,
               parts.sizeBytes());
-      int splitCount = ExchangeDivider.countParts(parts, parts.sizeBytes(), batchBytes);
+      // Rounding to whole partitions and groups can leave an interval at twice the intended size.
+      int splitCount =
+          (int) Math.max(1, Math.ceil(parts.sizeBytes() / (MAXIMUM_SIZE_FACTOR * batchBytes)));
+      splitCount =
+          Math.max(splitCount, ExchangeDivider.countParts(parts, parts.sizeBytes(), batchBytes));
       if (splitCount == 1) {
         addBatch(range);
       } else {
         splitPartition(
             range,
             splitCount,
-            parts.sizeBytes() > HOT_PARTITION_FACTOR * meanBytes
+            parts.sizeBytes() > HOT_PARTITION_FACTOR * meanBytes * (parts.end() - parts.first())
                 ? sizes.rangeSizes().apply(range)
                 : sizes.producerBytes());
       }
