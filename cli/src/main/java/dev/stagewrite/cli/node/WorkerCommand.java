@@ -5,7 +5,6 @@ import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
-import dev.stagewrite.cluster.worker.BackgroundUpload;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerDrain;
 import dev.stagewrite.cluster.worker.WorkerSettings;
@@ -120,8 +119,6 @@ public final class WorkerCommand implements Callable<Integer> {
             serverSettings.host(),
             server.getPort(),
             slotCount);
-    BackgroundUpload.startUploads(
-        worker, new ExchangeEvictor(environment, exchangeServer.getDirectory()));
     ListenOptions.runUntilTerminated(
         () -> {
           new WorkerDrain(worker, new ExchangeEvictor(environment, exchangeServer.getDirectory()))
