@@ -7,6 +7,7 @@ import dev.stagewrite.cli.job.CompactCommand;
 import dev.stagewrite.cli.job.DeleteCommand;
 import dev.stagewrite.cli.job.JobCommand;
 import dev.stagewrite.cli.job.RunCommand;
+import dev.stagewrite.cli.job.SqlCommand;
 import dev.stagewrite.cli.local.CacheLock;
 import dev.stagewrite.cli.local.ClusterCommand;
 import dev.stagewrite.cli.node.CoordinatorCommand;
@@ -49,6 +50,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           RunCommand.class,
+          SqlCommand.class,
           DeleteCommand.class,
           CompactCommand.class,
           JobCommand.class,

@@ -15,6 +15,11 @@ public final class CommandOutput {
 
   /** Asserts that {@code command} returns exit code 0, and parses its standard output. */
   public static JsonNode captureJson(IntSupplier command) {
+    return Json.decodeValue(captureText(command).getBytes(UTF_8), JsonNode.class);
+  }
+
+  /** Returns the standard output of {@code command}, which must succeed. */
+  public static String captureText(IntSupplier command) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     PrintStream standardOutput = System.out;
     System.setOut(new PrintStream(output, true, UTF_8));
@@ -23,6 +28,6 @@ public final class CommandOutput {
     } finally {
       System.setOut(standardOutput);
     }
-    return Json.decodeValue(output.toByteArray(), JsonNode.class);
+    return output.toString(UTF_8);
   }
 }

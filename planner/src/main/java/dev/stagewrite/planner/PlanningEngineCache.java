@@ -31,7 +31,8 @@ public final class PlanningEngineCache implements AutoCloseable {
    * Applies {@code planning}, which may create the tables {@code tableNames}, to an engine that has
    * no tables.
    */
-  <T> T useEngine(Session session, Collection<String> tableNames, Function<Engine, T> planning) {
+  public <T> T useEngine(
+      Session session, Collection<String> tableNames, Function<Engine, T> planning) {
     Path scratchRoot = ScratchDirectory.chooseDefaultRoot();
     Engine cachedEngine = takeEngine(session.timeZone(), scratchRoot);
     Engine engine = cachedEngine != null ? cachedEngine : session.openEngine(scratchRoot, 1);

@@ -25,7 +25,6 @@ import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.adaptive.StageGraph;
 import dev.stagewrite.planner.correction.BaseVersion;
-import dev.stagewrite.planner.correction.ChangeQuery;
 import dev.stagewrite.planner.correction.CorrectionPlanner;
 import dev.stagewrite.planner.estimate.InputSampler;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -37,6 +36,8 @@ import dev.stagewrite.planner.source.ReadOptions;
 import dev.stagewrite.planner.source.TextSettings;
 import dev.stagewrite.planner.source.TextSource;
 import dev.stagewrite.planner.source.TruncatedSource;
+import dev.stagewrite.planner.statement.SourceQuery;
+import dev.stagewrite.planner.statement.StatementBinder;
 import dev.stagewrite.sql.analysis.BoundQuery;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.guard.TruncatingCasts;
@@ -144,24 +145,49 @@ public final class QueryPlanner {
         session,
         viewNames,
         engine -> {
-          QueryRequest bound = ParameterBinder.bindParameters(engine, request);
-          if (request.incremental() != null) {
-            RefreshPlanner refresh =
-                new RefreshPlanner(Table.at(environment, request.table()), request, session);
-            return refresh.defineJob(
-                defineJob(bound, head, session, locator, engine, Map.of(), refresh::planFullRun),
-                head);
-          }
-          return request.mode().isRewrite()
-              ? new CorrectionPlanner(
-                      Table.at(environment, request.table()),
-                      engine,
-                      bound,
-                      (query, queryHead, otherSources) ->
-                          defineJob(query, queryHead, session, locator, engine, otherSources))
-                  .defineJob(head)
-              : defineJob(bound, head, session, locator, engine, Map.of());
+          StatementBinder.Binding binding =
+              StatementBinder.bindRequest(
+                  environment, engine, ParameterBinder.bindParameters(request), head);
+          QueryRequest bound = binding.request();
+          viewNames.addAll(bound.inputs().keySet());
+          // Views can make the text much longer.
+          return binding
+              .completion()
+              .apply(
+                  DeepQueries.runTask(
+                      bound.sql(), () -> planBinding(request, binding, session, locator, engine)));
         });
+  }
+
+  private JobDefinition planBinding(
+      QueryRequest request,
+      StatementBinder.Binding binding,
+      Session session,
+      InputLocator locator,
+      Engine engine) {
+    QueryRequest bound = binding.request();
+    Optional<TableHead> head = binding.head();
+    if (bound.incremental() != null) {
+      // A refresh may follow other parameters, but not another view or macro.
+      QueryRequest unbound =
+          bound
+              .withSql(request.sql() + String.join("\n", binding.definitions()))
+              .withChecks(request.checks())
+              .withParameters(request.parameters());
+      RefreshPlanner refresh =
+          new RefreshPlanner(Table.at(environment, request.table()), unbound, session);
+      return refresh.defineJob(
+          defineJob(bound, head, session, locator, engine, Map.of(), refresh::planFullRun), head);
+    }
+    return bound.mode().isRewrite()
+        ? new CorrectionPlanner(
+                Table.at(environment, bound.table()),
+                engine,
+                bound,
+                (query, queryHead, otherSources) ->
+                    defineJob(query, queryHead, session, locator, engine, otherSources))
+            .defineJob(head)
+        : defineJob(bound, head, session, locator, engine, Map.of());
   }
 
   /** Plans the request's SQL over {@code sources}, as if its table did not exist. */
@@ -199,13 +225,7 @@ public final class QueryPlanner {
       Engine engine,
       Map<String, InputSource> otherSources,
       Function<GraphRequest, PlannedGraph> graphPlanner) {
-    ChangeQuery change =
-        request.mode() == WriteMode.MERGE
-            ? new ChangeQuery(engine, request.sql(), head.orElseThrow().metadata().schema())
-            : null;
-    SelectStatement original =
-        change == null ? SelectStatement.parse(engine, request.sql()) : change.parseOutline();
-
+    SourceQuery query = SourceQuery.parse(engine, request, head);
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
     TableIdentity identity = new TableIdentity(Table.at(environment, request.table()), head);
     InputResolver resolver =
@@ -218,7 +238,7 @@ public final class QueryPlanner {
     return resolver.defineJob(
         request.inputs(),
         request.inputVersions(),
-        original,
+        query.outline(),
         inputs ->
             EmptyColumnTypes.planWithFallback(
                 identity,
@@ -230,7 +250,7 @@ public final class QueryPlanner {
                         identity,
                         session,
                         engine,
-                        change == null ? original : change.lowerStatement(inputs, others),
+                        query.lowering().apply(inputs, others),
                         inputs,
                         others,
                         graphPlanner)));

@@ -27,9 +27,13 @@ public final class OutputOption {
   /** Prints {@code result}, which must serialize to a JSON object, on standard output. */
   public void printResult(Object result) {
     JsonNode document = Json.MAPPER.valueToTree(result);
+    printText(isJson() ? document + "\n" : TextRenderer.renderDocument(document), document);
+  }
+
+  /** Prints {@code text}, which is a form of {@code document}. */
+  static void printText(String text, JsonNode document) {
     // UTF-8 whatever the locale is, because the JSON form is read by programs.
-    System.out.writeBytes(
-        (isJson() ? document + "\n" : TextRenderer.renderDocument(document)).getBytes(UTF_8));
+    System.out.writeBytes(text.getBytes(UTF_8));
     if (System.out.checkError()) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,

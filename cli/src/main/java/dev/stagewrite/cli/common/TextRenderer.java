@@ -57,8 +57,22 @@ final class TextRenderer {
     rows.add(names.stream().map(TextRenderer::escapeControls).toList());
     objects.forEach(
         object -> rows.add(names.stream().map(name -> renderValue(object.path(name))).toList()));
+    appendRows(text, rows, indent);
+  }
+
+  /** Aligns the cells of {@code rows}, the first of which has the names of the columns. */
+  static String renderTable(List<List<String>> rows) {
+    StringBuilder text = new StringBuilder();
+    appendRows(
+        text,
+        rows.stream().map(row -> row.stream().map(TextRenderer::escapeControls).toList()).toList(),
+        "");
+    return text.toString();
+  }
+
+  private static void appendRows(StringBuilder text, List<List<String>> rows, String indent) {
     int[] widths =
-        IntStream.range(0, names.size())
+        IntStream.range(0, rows.get(0).size())
             .map(
                 index -> rows.stream().mapToInt(row -> row.get(index).length()).max().orElseThrow())
             .toArray();

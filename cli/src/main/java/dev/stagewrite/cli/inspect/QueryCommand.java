@@ -4,11 +4,10 @@ import dev.stagewrite.cli.common.LocalOption;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.ParameterOption;
 import dev.stagewrite.cli.common.TableOption;
+import dev.stagewrite.cli.common.WarehouseOption;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.NativeLibraries;
-import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.planner.ParameterBinder;
 import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -30,6 +29,7 @@ public final class QueryCommand implements Runnable {
   @Mixin private VersionOption version;
   @Mixin private LocalOption local;
   @Mixin private ParameterOption parameters;
+  @Mixin private WarehouseOption warehouse;
   @Mixin private OutputOption output;
 
   @Option(
@@ -55,7 +55,7 @@ public final class QueryCommand implements Runnable {
   @Override
   public void run() {
     NativeLibraries.startLoading();
-    Table opened = table.openTable();
+    Table opened = Table.at(warehouse.createEnvironment(), table.getLocation());
     Long number = version.resolveVersion(opened);
     if (number != null && jobId != null) {
       throw StagewriteException.ofInvalidInput("Pass at most one of --version and --job-id");
@@ -64,14 +64,11 @@ public final class QueryCommand implements Runnable {
         jobId == null
             ? Inspection.ofVersion(opened.loadHead().getSnapshot(number).sequenceNumber(), rowLimit)
             : TableQuery.inspectJob(opened, jobId, rowLimit);
-    QueryRequest request = inspection.toRequest(opened, sql);
-    if (!parameters.getValues().isEmpty()) {
-      try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
-        request =
-            ParameterBinder.bindParameters(engine, request.withParameters(parameters.getValues()));
-      }
-    }
+    QueryRequest request =
+        ParameterBinder.bindParameters(
+            inspection.toRequest(opened, sql).withParameters(parameters.getValues()));
+    TableQuery query = new TableQuery(opened.getEnvironment());
     output.printResult(
-        new TableQuery(opened.getEnvironment()).runQuery(request, local.findCluster()));
+        query.runQuery(jobId == null ? query.resolveNames(request) : request, local.findCluster()));
   }
 }

@@ -3,13 +3,13 @@ package dev.stagewrite.cli.job;
 import dev.stagewrite.cli.common.LimitOptions;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.Units;
+import dev.stagewrite.cli.common.WarehouseOption;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.coordinator.InProcessCluster;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.worker.WorkerSettings;
-import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.NativeLibraries;
 import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -76,6 +76,7 @@ final class ExecutionOptions {
       description = "The length of an injected delay (default 5s).")
   private String delay = "5s";
 
+  @Mixin private WarehouseOption warehouse;
   @Mixin private OutputOption output;
 
   /** Runs or explains the job of {@code request}, and prints the result. */
@@ -96,12 +97,13 @@ final class ExecutionOptions {
             .withPriority(priority)
             .withLimits(limits.toLimits());
     if (client.isPresent()) {
+      warehouse.requireAbsence();
       runSubmission(client.get(), submission);
       return;
     }
     try (InProcessCluster cluster =
         new InProcessCluster(
-            Environment.fromVariables(System.getenv()),
+            warehouse.createEnvironment(),
             WorkerSettings.of("in-process", slotCount, ScratchDirectory.getDefaultRoot()))) {
       runSubmission(cluster, submission);
     }

@@ -58,20 +58,24 @@ record JobReport(
    */
   static JobReport awaitReport(Function<ProgressBar, JobProgress> wait) {
     try (ProgressBar bar = ProgressBar.onStandardError()) {
-      JobProgress progress = wait.apply(bar);
-      CommitResult result = progress.result();
-      return new JobReport(
-          progress.key().jobId(),
-          progress.phase().name().toLowerCase(Locale.ROOT),
-          result == null ? null : result.version(),
-          progress.isAlreadyCommitted(),
-          progress.batchCount(),
-          progress.rowCount(),
-          result == null ? null : result.removedRowCount(),
-          progress.fileCount(),
-          progress.sizeBytes(),
-          progress.replayCount(),
-          progress.warnings());
+      return of(wait.apply(bar));
     }
+  }
+
+  /** Returns the report of a job that has ended. */
+  static JobReport of(JobProgress progress) {
+    CommitResult result = progress.result();
+    return new JobReport(
+        progress.key().jobId(),
+        progress.phase().name().toLowerCase(Locale.ROOT),
+        result == null ? null : result.version(),
+        progress.isAlreadyCommitted(),
+        progress.batchCount(),
+        progress.rowCount(),
+        result == null ? null : result.removedRowCount(),
+        progress.fileCount(),
+        progress.sizeBytes(),
+        progress.replayCount(),
+        progress.warnings());
   }
 }

@@ -185,7 +185,7 @@ public final class QueryOptions {
 
   /** Validates the options, and prints the job id if it generates one. */
   QueryRequest toRequest() throws IOException {
-    String sqlText = readSql();
+    String sqlText = readSql(sql, sqlFile);
     Map<String, List<Location>> locations = parseInputs(inputs);
     return QueryRequest.of(resolveJobId(), table.getLocation(), sqlText, locations)
         .withMode(getMode())
@@ -204,7 +204,7 @@ public final class QueryOptions {
         .withCsvOptions(TextOptions.groupByInput(csvOptions, locations.keySet()))
         .withJsonOptions(TextOptions.groupByInput(jsonOptions, locations.keySet()))
         .withParameters(parameters.getValues())
-        .withIncremental(parseIncremental())
+        .withIncremental(parseIncremental(incremental))
         .withProperties(getProperties())
         .withTargetFileSizeBytes(
             targetFileSize == null
@@ -212,7 +212,7 @@ public final class QueryOptions {
                 : Units.parseSize("--target-file-size", targetFileSize));
   }
 
-  private @Nullable IncrementalMode parseIncremental() {
+  static @Nullable IncrementalMode parseIncremental(@Nullable String incremental) {
     if (incremental != null && !incremental.matches("automatic|required")) {
       throw StagewriteException.ofInvalidInput(
           "--incremental=%s is invalid: expected --incremental or --incremental=required",
@@ -301,7 +301,8 @@ public final class QueryOptions {
     return jobId;
   }
 
-  private String readSql() throws IOException {
+  /** Returns the text of exactly one of {@code --sql} and {@code --sql-file}. */
+  static String readSql(@Nullable String sql, @Nullable Path sqlFile) throws IOException {
     if (sql != null && sqlFile == null) {
       return sql;
     }
@@ -312,15 +313,21 @@ public final class QueryOptions {
       throw StagewriteException.ofInvalidInput("--sql-file %s is not a readable file", sqlFile);
     }
     try (InputStream stream = Files.newInputStream(sqlFile)) {
-      byte[] content = stream.readNBytes((int) SQL_LIMIT_BYTES + 1);
-      if (content.length > SQL_LIMIT_BYTES) {
-        throw StagewriteException.ofInvalidInput(
-            "--sql-file %s exceeds the limit of %d bytes", sqlFile, SQL_LIMIT_BYTES);
-      }
+      return readText(stream, "--sql-file " + sqlFile);
+    }
+  }
+
+  /** Reads the SQL in {@code stream}. {@code source} names it in errors. */
+  static String readText(InputStream stream, String source) throws IOException {
+    byte[] content = stream.readNBytes((int) SQL_LIMIT_BYTES + 1);
+    if (content.length > SQL_LIMIT_BYTES) {
+      throw StagewriteException.ofInvalidInput(
+          "%s exceeds the limit of %d bytes", source, SQL_LIMIT_BYTES);
+    }
+    try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString();
     } catch (CharacterCodingException e) {
-      throw StagewriteException.ofInvalidInput(
-          "--sql-file %s is not UTF-8 text; save it as UTF-8", sqlFile);
+      throw StagewriteException.ofInvalidInput("%s is not UTF-8 text; save it as UTF-8", source);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.local;
 
+import dev.stagewrite.core.table.Environment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,8 @@ public record ClusterDescription(
                 joinEndpoints(nodes, "coordinator"),
                 "STAGEWRITE_TOKEN",
                 UUID.randomUUID().toString(),
+                Environment.WAREHOUSE_VARIABLE,
+                "s3://warehouse",
                 "STAGEWRITE_READ_TOKEN",
                 UUID.randomUUID().toString())));
   }

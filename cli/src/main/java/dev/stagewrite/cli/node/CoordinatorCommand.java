@@ -17,6 +17,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.NativeLibraries;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -50,8 +51,10 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(
       names = "--warehouse",
       paramLabel = "LOCATION",
-      description = "The tables that the REST catalog serves (default s3://warehouse).")
-  private String warehouse = "s3://warehouse";
+      description =
+          "The tables that SQL names and the REST catalog serves (default STAGEWRITE_WAREHOUSE, or s3://warehouse).")
+  private String warehouse =
+      System.getenv().getOrDefault(Environment.WAREHOUSE_VARIABLE, "s3://warehouse");
 
   @Option(
       names = "--planning-memory",
@@ -75,7 +78,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     ServerSettings settings = listen.toSettings(port);
     NativeLibraries.startLoadingSnappy();
-    Map<String, String> defaultVariables = listen.getDefaultVariables(Location.parse(warehouse));
+    Map<String, String> defaultVariables =
+        new HashMap<>(listen.getDefaultVariables(Location.parse(warehouse)));
+    defaultVariables.put(Environment.WAREHOUSE_VARIABLE, Location.parse(warehouse).uri());
     Environment environment = ListenOptions.createEnvironment(defaultVariables);
     CoordinatorSettings coordinatorSettings =
         new CoordinatorSettings(

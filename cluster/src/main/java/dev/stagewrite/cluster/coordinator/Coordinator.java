@@ -7,6 +7,9 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlService;
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.concurrent.TaskRunner;
@@ -16,6 +19,7 @@ import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.statement.StatementService;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
@@ -46,7 +50,10 @@ import org.slf4j.LoggerFactory;
  * stay connected to every coordinator, so a takeover needs no new connection. Thread-safe.
  */
 public final class Coordinator
-    implements JobService, MessageEndpoint<WorkerMessage, CoordinatorMessage>, AutoCloseable {
+    implements JobService,
+        SqlService,
+        MessageEndpoint<WorkerMessage, CoordinatorMessage>,
+        AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
@@ -58,6 +65,7 @@ public final class Coordinator
   private final JobBackend backend;
   private final JobLimits defaultLimits;
   private final LeaderLease lease;
+  private final SqlService statements;
   private final StatusRefresher statusRefresher;
   private final EventCounters counters = new EventCounters();
 
@@ -122,6 +130,9 @@ public final class Coordinator
     this.environment = environment;
     this.statusRefresher = new StatusRefresher(environment);
     this.name = settings.name();
+    this.statements =
+        new StatementService(
+            environment, this, backend::createEvaluator, /* distributesQueries= */ true);
     this.lease = new LeaderLease(settings, environment.generateUuid(), tasks, new TermListener());
   }
 
@@ -153,6 +164,11 @@ public final class Coordinator
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callManager(current -> current.explainQuery(request));
+  }
+
+  @Override
+  public StatementResult submitStatement(SqlSubmission submission) {
+    return callManager(current -> statements.submitStatement(submission));
   }
 
   /** Compares a request with the stored job that has its id. */

@@ -4,10 +4,12 @@ import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlService;
 import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.scheduling.EventCounters;
+import dev.stagewrite.cluster.statement.StatementService;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.table.Environment;
@@ -25,6 +27,7 @@ public final class InProcessCluster implements JobService, AutoCloseable {
   private final JobBackend backend;
   private final JobManager manager;
   private final Worker worker;
+  private final SqlService statements;
 
   /** Starts a coordinator and one worker. */
   public InProcessCluster(Environment uncached, WorkerSettings settings) {
@@ -40,6 +43,13 @@ public final class InProcessCluster implements JobService, AutoCloseable {
             () -> true);
     worker = new Worker(environment, settings);
     worker.connectInProcess(manager.getScheduler(), EPOCH);
+    statements =
+        new StatementService(
+            environment, manager, backend::createEvaluator, /* distributesQueries= */ false);
+  }
+
+  public SqlService getStatements() {
+    return statements;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.coordinator;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.statement.StatementEvaluator;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
@@ -99,6 +100,11 @@ interface JobBackend extends AutoCloseable {
    */
   void enableChecks(
       Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled);
+
+  /** Returns the evaluator of statements, which may fail once {@code isCancelled} holds. */
+  default StatementEvaluator createEvaluator(BooleanSupplier isCancelled) {
+    throw new UnsupportedOperationException("This backend has no engine");
+  }
 
   /** Checks the staged result, and publishes it. */
   default void commitJob(Job job, Committer committer, Consumer<CommitResult> onVisible) {

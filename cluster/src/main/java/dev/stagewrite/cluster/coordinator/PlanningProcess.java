@@ -7,6 +7,8 @@ import dev.stagewrite.cluster.concurrent.FatalErrors;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.process.CallableProcess;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Environment;
@@ -15,6 +17,7 @@ import dev.stagewrite.planner.QueryJobOpener;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.warmup.WarmUp;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +31,7 @@ final class PlanningProcess {
     @JsonSubTypes.Type(Open.class),
     @JsonSubTypes.Type(Explain.class),
     @JsonSubTypes.Type(Compare.class),
+    @JsonSubTypes.Type(PlanStatement.class),
     @JsonSubTypes.Type(RunLocally.class),
     @JsonSubTypes.Type(ReadStagedRows.class)
   })
@@ -75,21 +79,42 @@ final class PlanningProcess {
     }
   }
 
+  record PlanStatement(SqlRequest statement) implements Request {
+    @Override
+    public Object callBackend(QueryBackend backend, Environment environment) {
+      return backend.createEvaluator(() -> false).planStatement(statement);
+    }
+  }
+
   record RunLocally(QueryRequest query, long sizeLimitBytes) implements Request {
     @Override
     public List<QueryResult> callBackend(QueryBackend backend, Environment environment) {
-      return new TableQuery(environment).runLocally(query, sizeLimitBytes).stream().toList();
+      return new TableQuery(environment)
+          .runLocally(query, sizeLimitBytes).stream().map(PlanningProcess::checkSize).toList();
     }
   }
 
   record ReadStagedRows(QueryRequest query) implements Request {
     @Override
     public QueryResult callBackend(QueryBackend backend, Environment environment) {
-      return new TableQuery(environment).readStagedRows(query);
+      return checkSize(new TableQuery(environment).readStagedRows(query));
     }
   }
 
+  /** The coordinator holds a result in its heap, several times, until it has sent it. */
+  private static final long RESULT_LIMIT_BYTES = 32_000_000;
+
   private PlanningProcess() {}
+
+  private static QueryResult checkSize(QueryResult result) {
+    long sizeBytes = Json.encodeValue(result).length;
+    if (sizeBytes > RESULT_LIMIT_BYTES) {
+      throw StagewriteException.ofInvalidInput(
+          "The result has %d bytes as JSON, and a coordinator returns at most %d. Select fewer rows or columns, or write them to a table",
+          sizeBytes, RESULT_LIMIT_BYTES);
+    }
+    return result;
+  }
 
   /** Takes the scratch directory. */
   public static void main(String[] arguments) {

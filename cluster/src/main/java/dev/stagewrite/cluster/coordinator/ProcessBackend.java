@@ -5,6 +5,7 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.process.CallableProcess.ProcessEndedException;
+import dev.stagewrite.cluster.statement.StatementEvaluator;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
@@ -17,8 +18,9 @@ import dev.stagewrite.planner.QueryJobOpener;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.InspectionCluster;
-import dev.stagewrite.query.inspect.QueryEvaluator;
 import dev.stagewrite.query.inspect.QueryResult;
+import dev.stagewrite.query.statement.SqlRequest;
+import dev.stagewrite.query.statement.StatementPlan;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -98,26 +100,34 @@ final class ProcessBackend implements JobBackend {
   @Override
   public void enableChecks(
       Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
-    QueryEvaluator evaluator =
-        new QueryEvaluator() {
+    CheckRunner.enableChecks(job, committer, createEvaluator(isCancelled), cluster);
+  }
 
-          @Override
-          public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
-            return Stream.of(
-                    sendRequest(
-                        new PlanningProcess.RunLocally(request, sizeLimitBytes),
-                        QueryResult[].class,
-                        isCancelled))
-                .findAny();
-          }
+  @Override
+  public StatementEvaluator createEvaluator(BooleanSupplier isCancelled) {
+    return new StatementEvaluator() {
+      @Override
+      public StatementPlan planStatement(SqlRequest request) {
+        return sendRequest(
+            new PlanningProcess.PlanStatement(request), StatementPlan.class, isCancelled);
+      }
 
-          @Override
-          public QueryResult readStagedRows(QueryRequest request) {
-            return sendRequest(
-                new PlanningProcess.ReadStagedRows(request), QueryResult.class, isCancelled);
-          }
-        };
-    CheckRunner.enableChecks(job, committer, evaluator, cluster);
+      @Override
+      public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
+        return Stream.of(
+                sendRequest(
+                    new PlanningProcess.RunLocally(request, sizeLimitBytes),
+                    QueryResult[].class,
+                    isCancelled))
+            .findAny();
+      }
+
+      @Override
+      public QueryResult readStagedRows(QueryRequest request) {
+        return sendRequest(
+            new PlanningProcess.ReadStagedRows(request), QueryResult.class, isCancelled);
+      }
+    };
   }
 
   private <T> T sendRequest(

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.statement.StatementEvaluator;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
@@ -15,10 +16,15 @@ import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import dev.stagewrite.query.inspect.InspectionPlanner;
+import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.query.statement.SqlRequest;
+import dev.stagewrite.query.statement.StatementPlan;
+import dev.stagewrite.query.statement.StatementPlanner;
 import dev.stagewrite.query.warmup.WarmUp;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +101,27 @@ final class QueryBackend implements JobBackend {
   public void enableChecks(
       Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
     CheckRunner.enableChecks(job, committer, new TableQuery(environment), cluster);
+  }
+
+  @Override
+  public StatementEvaluator createEvaluator(BooleanSupplier isCancelled) {
+    TableQuery queries = new TableQuery(environment);
+    return new StatementEvaluator() {
+      @Override
+      public StatementPlan planStatement(SqlRequest request) {
+        return StatementPlanner.planStatement(environment, planningEngines, request);
+      }
+
+      @Override
+      public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
+        return queries.runLocally(request, sizeLimitBytes);
+      }
+
+      @Override
+      public QueryResult readStagedRows(QueryRequest request) {
+        return queries.readStagedRows(request);
+      }
+    };
   }
 
   @Override

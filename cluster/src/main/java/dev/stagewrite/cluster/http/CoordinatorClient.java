@@ -6,6 +6,9 @@ import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlService;
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
@@ -43,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * HttpURLConnection}, which loads few classes, because starting the JVM is most of a small job's
  * time. Thread-safe.
  */
-public final class CoordinatorClient implements JobService {
+public final class CoordinatorClient implements JobService, SqlService {
   private static final Duration INITIAL_REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAXIMUM_REQUEST_TIMEOUT = Duration.ofSeconds(60);
   static final Duration EXPLAIN_TIMEOUT = Duration.ofMinutes(30);
@@ -77,17 +80,30 @@ public final class CoordinatorClient implements JobService {
 
   @Override
   public JobProgress submitJob(JobSubmission submission) {
-    return callActive("submit", submission, JobProgress.class, Duration.ZERO, submission.toKey());
+    return callActive(
+        "submit", submission, JobProgress.class, Duration.ZERO, formatAdvice(submission.toKey()));
   }
 
   @Override
   public JobProgress awaitSubmission(SubmissionKey key) {
-    return callActive("progress", key, JobProgress.class, Duration.ZERO, key.toJobKey());
+    return callActive(
+        "progress", key, JobProgress.class, Duration.ZERO, formatAdvice(key.toJobKey()));
   }
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callActive("explain", request, QueryExplanation.class, EXPLAIN_TIMEOUT, null);
+  }
+
+  @Override
+  public StatementResult submitStatement(SqlSubmission submission) {
+    return callActive(
+        "sql",
+        submission,
+        StatementResult.class,
+        Duration.ZERO,
+        "The statement may still finish. To resolve it, repeat this command with --job-id "
+            + submission.script().jobId());
   }
 
   /** Returns the profile of a running or stopped job. */
@@ -98,19 +114,19 @@ public final class CoordinatorClient implements JobService {
   /** Aborts a job unless it has committed, and returns its outcome. */
   @Override
   public JobProgress abortJob(JobKey key) {
-    return callActive("abort", key, JobProgress.class, Duration.ZERO, key);
+    return callActive("abort", key, JobProgress.class, Duration.ZERO, formatAdvice(key));
   }
 
   /**
-   * Calls the coordinators in turn until the active one answers. {@code key} is the job whose
-   * outcome a failure leaves unknown.
+   * Calls the coordinators in turn until the active one answers. {@code advice} says how to resolve
+   * the outcome that a failure leaves unknown, if there is one.
    */
   private <T> T callActive(
       String operation,
       Object request,
       Class<T> responseType,
       Duration processingTimeout,
-      @Nullable JobKey key) {
+      @Nullable String advice) {
     byte[] body = Json.encodeValue(request);
     long startNanos = System.nanoTime();
     Duration timeout = INITIAL_REQUEST_TIMEOUT;
@@ -171,7 +187,7 @@ public final class CoordinatorClient implements JobService {
               ? STORE_OUTAGE_TIMEOUT
               : hasReachedCoordinator ? FAILOVER_TIMEOUT : FIRST_CONTACT_TIMEOUT;
       if (System.nanoTime() - startNanos > retryTimeout.toNanos()) {
-        throw describeUnreachable(errors, mayHaveBeenSent ? key : null);
+        throw describeUnreachable(errors, mayHaveBeenSent ? advice : null);
       }
       // A slow network looks like a paused coordinator, so each round allows more time. If a
       // standby answered in time, the other has probably failed, and a long wait for it would
@@ -259,16 +275,15 @@ public final class CoordinatorClient implements JobService {
   }
 
   private static StagewriteException describeUnreachable(
-      List<String> errors, @Nullable JobKey key) {
+      List<String> errors, @Nullable String advice) {
     String cause = "No coordinator is available (" + String.join("; ", errors) + ")";
-    return key == null
+    return advice == null
         ? new StagewriteException(ErrorCode.FAILURE, cause, null)
-        : StagewriteException.of(
-            ErrorCode.OUTCOME_UNKNOWN,
-            "%s. The job may still commit. To resolve it, repeat this command with --job-id %s, or run: stagewrite job status --table %s --job-id %s",
-            cause,
-            key.jobId(),
-            key.table(),
-            key.jobId());
+        : StagewriteException.of(ErrorCode.OUTCOME_UNKNOWN, "%s. %s", cause, advice);
+  }
+
+  private static String formatAdvice(JobKey key) {
+    return "The job may still commit. To resolve it, repeat this command with --job-id %s, or run: stagewrite job status --table %s --job-id %1$s"
+        .formatted(key.jobId(), key.table());
   }
 }

@@ -69,6 +69,10 @@ public final class CoordinatorServer implements AutoCloseable {
         FORWARDED_POLL_TIMEOUT,
         body -> coordinator.submitJob(RequestDecoder.decodeSubmission(body)));
     addOperation(
+        "sql",
+        FORWARDED_POLL_TIMEOUT,
+        body -> coordinator.submitStatement(RequestDecoder.decodeSqlSubmission(body)));
+    addOperation(
         "progress",
         FORWARDED_POLL_TIMEOUT,
         body -> coordinator.awaitSubmission(RequestDecoder.decodeSubmissionKey(body)));

@@ -11,12 +11,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -50,6 +52,19 @@ final class RequestDecoder {
     }
     tree.putIfAbsent("shouldCommit", tree.booleanNode(true));
     return convertTree(tree, JobSubmission.class);
+  }
+
+  static SqlSubmission decodeSqlSubmission(byte[] body) {
+    ObjectNode tree = parseBody(body);
+    if (!(tree.get("script") instanceof ObjectNode script)
+        || !Stream.of("jobId", "sql").allMatch(name -> script.path(name).isTextual())) {
+      throw StagewriteException.ofInvalidInput(
+          "A SQL request needs script.jobId and script.sql as strings");
+    }
+    SqlRequest defaults = SqlRequest.of(script.path("jobId").asText(), script.path("sql").asText());
+    completeOptions("script", script, defaults);
+    Json.MAPPER.valueToTree(SqlSubmission.of(defaults)).forEachEntry(tree::putIfAbsent);
+    return convertTree(tree, SqlSubmission.class);
   }
 
   static QueryRequest decodeQuery(byte[] body) {
@@ -101,35 +116,42 @@ final class RequestDecoder {
       throw StagewriteException.ofInvalidInput(
           "A query request needs jobId, table and sql as strings");
     }
-    query.properties().forEach(option -> checkElements(option.getKey(), option.getValue()));
     Location table = normalizeLocation(query.path("table").asText());
+    completeOptions(
+        "query",
+        query,
+        QueryRequest.of(query.path("jobId").asText(), table, query.path("sql").asText(), Map.of()));
     query.put("table", table.uri());
+  }
+
+  /** Checks the request {@code name}, normalizes its inputs, and adds the omitted options. */
+  private static void completeOptions(String name, ObjectNode query, Object defaults) {
+    query
+        .properties()
+        .forEach(option -> checkElements(name + "." + option.getKey(), option.getValue()));
     for (JsonNode locations : query.path("inputs")) {
       for (int index = 0; locations instanceof ArrayNode array && index < array.size(); index++) {
         array.set(index, Location.parseInput(new Location(array.get(index).asText()).uri()).uri());
       }
     }
     Json.MAPPER
-        .valueToTree(
-            QueryRequest.of(
-                query.path("jobId").asText(), table, query.path("sql").asText(), Map.of()))
+        .valueToTree(defaults)
         .properties()
         .forEach(option -> query.putIfAbsent(option.getKey(), option.getValue()));
   }
 
   private static void checkElements(String propertyName, JsonNode value) {
     if (value.isTextual() && !UTF_8.newEncoder().canEncode(value.textValue())) {
-      throw StagewriteException.ofInvalidInput(
-          "query.%s has an unpaired UTF-16 surrogate", propertyName);
+      throw StagewriteException.ofInvalidInput("%s has an unpaired UTF-16 surrogate", propertyName);
     }
     for (JsonNode element : value) {
       // Its conversion to a string would change 1.10 to 1.1, and round long numbers.
       if (element.isFloatingPointNumber()) {
         throw StagewriteException.ofInvalidInput(
-            "query.%s has the number %s; expected a string", propertyName, element);
+            "%s has the number %s; expected a string", propertyName, element);
       }
       if (element.isNull()) {
-        throw StagewriteException.ofInvalidInput("query.%s must not contain null", propertyName);
+        throw StagewriteException.ofInvalidInput("%s must not contain null", propertyName);
       }
       checkElements(propertyName, element);
     }

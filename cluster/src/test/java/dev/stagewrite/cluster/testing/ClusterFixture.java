@@ -20,6 +20,7 @@ import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -80,6 +81,7 @@ public final class ClusterFixture implements AutoCloseable {
 
   public ClusterFixture(Path directory) {
     this.directory = directory;
+    environment = environment.withWarehouse(getWarehouse());
   }
 
   public static void waitUntil(BooleanSupplier condition) {
@@ -113,7 +115,8 @@ public final class ClusterFixture implements AutoCloseable {
   }
 
   public void useCatalogs(Catalogs catalogs) {
-    environment = Environment.fromVariables(Map.of()).withCatalogs(catalogs);
+    environment =
+        Environment.fromVariables(Map.of()).withCatalogs(catalogs).withWarehouse(getWarehouse());
   }
 
   public void usePlanningProcess(CallableProcess.Limits limits) {
@@ -135,7 +138,11 @@ public final class ClusterFixture implements AutoCloseable {
     Coordinator coordinator =
         planningLimits == null
             ? new Coordinator(createEnvironment(hook), settings)
-            : new Coordinator(createEnvironment(hook), settings, planningLimits, Map.of());
+            : new Coordinator(
+                createEnvironment(hook),
+                settings,
+                planningLimits,
+                Map.of(Environment.WAREHOUSE_VARIABLE, getWarehouse().uri()));
     CoordinatorServer server =
         new CoordinatorServer(
             coordinator,

@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,13 @@ final class DefinitionChecker {
   /** Returns the table's schema after the commit, or throws {@link ErrorCode#CONFLICT}. */
   static Schema reconcileSchema(Job job, TableMetadata metadata) {
     DefinitionChecker checker = new DefinitionChecker(job, metadata);
+    String replacedDefinition = job.getPlan().definition().replacedDefinition();
+    if (replacedDefinition != null) {
+      if (!replacedDefinition.equals(TableDefinition.identifyDefinition(metadata))) {
+        throw checker.createConflict("the job alters an earlier one");
+      }
+      return checker.jobSchema;
+    }
     checker.checkSpec();
     return checker.keepIdentifierFields(
         job.getPlan().mode() == WriteMode.OVERWRITE

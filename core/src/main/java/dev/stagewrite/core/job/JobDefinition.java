@@ -104,6 +104,20 @@ public record JobDefinition(
         Map.of());
   }
 
+  /** Returns a copy whose table gets {@code newDefinition}. */
+  public JobDefinition withDefinition(TableDefinition newDefinition) {
+    return new JobDefinition(
+        mode,
+        newDefinition,
+        readsTable,
+        isDeterministic,
+        stages,
+        producer,
+        attachments,
+        properties,
+        rewrite);
+  }
+
   /** Returns a copy whose commit sets {@code newProperties}. */
   public JobDefinition withProperties(Map<String, String> newProperties) {
     return new JobDefinition(

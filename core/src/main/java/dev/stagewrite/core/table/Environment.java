@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the protocol takes from its surroundings, so that a simulation can replace it.
@@ -20,6 +21,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random must be thread-safe, and must not repeat in another process
  * @param plainPrefixes the prefixes that the user declares to lie inside no table
+ * @param warehouse the parent of the tables that SQL names as {@code namespace.table}
  */
 public record Environment(
     ObjectStore store,
@@ -29,9 +31,13 @@ public record Environment(
     Parallelism parallelism,
     Catalogs catalogs,
     ExchangeStorage exchange,
-    List<Location> plainPrefixes) {
+    List<Location> plainPrefixes,
+    @Nullable Location warehouse) {
   /** The environment variable with the {@link #plainPrefixes}, separated by commas. */
   public static final String PLAIN_PREFIXES_VARIABLE = "STAGEWRITE_PLAIN_PREFIXES";
+
+  /** The environment variable with the {@link #warehouse}. */
+  public static final String WAREHOUSE_VARIABLE = "STAGEWRITE_WAREHOUSE";
 
   private static final int REQUEST_CONCURRENCY = 64;
 
@@ -50,14 +56,17 @@ public record Environment(
         parallelism,
         Catalogs.NONE,
         ExchangeStorage.STORE_ONLY,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns the production environment for the store that the environment variables describe. */
   public static Environment fromVariables(Map<String, String> variables) {
     Catalogs catalogs = Catalogs.fromVariables(variables);
+    String warehouse = variables.getOrDefault(WAREHOUSE_VARIABLE, "");
     return of(ObjectStores.fromVariables(variables, catalogs.getCredentialRoutes()))
         .withCatalogs(catalogs)
+        .withWarehouse(warehouse.isEmpty() ? null : Location.parse(warehouse))
         .withPlainPrefixes(
             ObjectStores.splitEntries(variables, PLAIN_PREFIXES_VARIABLE).stream()
                 .map(Location::parse)
@@ -77,31 +86,85 @@ public record Environment(
   /** Returns a copy with another store. */
   public Environment withStore(ObjectStore newStore) {
     return new Environment(
-        newStore, clock, sleeper, random, parallelism, catalogs, exchange, plainPrefixes);
+        newStore,
+        clock,
+        sleeper,
+        random,
+        parallelism,
+        catalogs,
+        exchange,
+        plainPrefixes,
+        warehouse);
   }
 
   /** Returns a copy with other catalogs. */
   public Environment withCatalogs(Catalogs newCatalogs) {
     return new Environment(
-        store, clock, sleeper, random, parallelism, newCatalogs, exchange, plainPrefixes);
+        store,
+        clock,
+        sleeper,
+        random,
+        parallelism,
+        newCatalogs,
+        exchange,
+        plainPrefixes,
+        warehouse);
   }
 
   /** Returns a copy for a worker, which may keep single copies of exchange data. */
   public Environment withExchange(ExchangeStorage newExchange) {
     return new Environment(
-        store, clock, sleeper, random, parallelism, catalogs, newExchange, plainPrefixes);
+        store,
+        clock,
+        sleeper,
+        random,
+        parallelism,
+        catalogs,
+        newExchange,
+        plainPrefixes,
+        warehouse);
   }
 
   /** Returns a copy with another sleeper. */
   public Environment withSleeper(Sleeper newSleeper) {
     return new Environment(
-        store, clock, newSleeper, random, parallelism, catalogs, exchange, plainPrefixes);
+        store,
+        clock,
+        newSleeper,
+        random,
+        parallelism,
+        catalogs,
+        exchange,
+        plainPrefixes,
+        warehouse);
   }
 
   /** Returns a copy with other {@link #plainPrefixes}. */
   public Environment withPlainPrefixes(List<Location> newPrefixes) {
     return new Environment(
-        store, clock, sleeper, random, parallelism, catalogs, exchange, List.copyOf(newPrefixes));
+        store,
+        clock,
+        sleeper,
+        random,
+        parallelism,
+        catalogs,
+        exchange,
+        List.copyOf(newPrefixes),
+        warehouse);
+  }
+
+  /** Returns a copy with another {@link #warehouse}. */
+  public Environment withWarehouse(@Nullable Location newWarehouse) {
+    return new Environment(
+        store,
+        clock,
+        sleeper,
+        random,
+        parallelism,
+        catalogs,
+        exchange,
+        plainPrefixes,
+        newWarehouse);
   }
 
   /** Returns a new random UUID in text form. */

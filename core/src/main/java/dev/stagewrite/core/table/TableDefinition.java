@@ -2,16 +2,21 @@ package dev.stagewrite.core.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.SortOrderParser;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +27,16 @@ import org.jspecify.annotations.Nullable;
  * @param writerProperties the table's properties that affect how data files are encoded
  * @param sortOrderJson the sort order that the commit makes the default; null keeps the table's
  * @param hasSortOrder whether the table has a sort order after the job; null in format version 1
+ * @param replacedDefinition the result of {@link #identifyDefinition} for the only definition that
+ *     the commit may replace; null if the job's files must fit the table instead
  */
 public record TableDefinition(
     JsonNode schemaJson,
     JsonNode specJson,
     Map<String, String> writerProperties,
     @Nullable JsonNode sortOrderJson,
-    @Nullable Boolean hasSortOrder) {
+    @Nullable Boolean hasSortOrder,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String replacedDefinition) {
   /** A plan of format version 1 has no {@code writerProperties}. */
   public TableDefinition {
     writerProperties =
@@ -39,12 +47,14 @@ public record TableDefinition(
 
   /** Returns a copy with other {@code writerProperties}. */
   public TableDefinition withWriterProperties(Map<String, String> value) {
-    return new TableDefinition(schemaJson, specJson, value, sortOrderJson, hasSortOrder);
+    return new TableDefinition(
+        schemaJson, specJson, value, sortOrderJson, hasSortOrder, replacedDefinition);
   }
 
   /** Returns a copy with another {@code hasSortOrder}. */
   public TableDefinition withInheritedSortOrder(boolean value) {
-    return new TableDefinition(schemaJson, specJson, writerProperties, sortOrderJson, value);
+    return new TableDefinition(
+        schemaJson, specJson, writerProperties, sortOrderJson, value, replacedDefinition);
   }
 
   /** Returns a copy whose commit sets the table's sort order. */
@@ -54,7 +64,38 @@ public record TableDefinition(
         specJson,
         writerProperties,
         Json.decodeValue(SortOrderParser.toJson(order).getBytes(UTF_8), JsonNode.class),
-        order.isSorted());
+        order.isSorted(),
+        replacedDefinition);
+  }
+
+  /** Returns a copy with another {@code replacedDefinition}. */
+  public TableDefinition withReplacedDefinition(String value) {
+    return new TableDefinition(
+        schemaJson, specJson, writerProperties, sortOrderJson, hasSortOrder, value);
+  }
+
+  /** Returns a copy in which the top-level columns {@code names} are required. */
+  public TableDefinition withRequiredColumns(Set<String> names) {
+    JsonNode schema = schemaJson.deepCopy();
+    for (JsonNode field : schema.get("fields")) {
+      if (names.contains(field.get("name").textValue())) {
+        ((ObjectNode) field).put("required", true);
+      }
+    }
+    return new TableDefinition(
+        schema, specJson, writerProperties, sortOrderJson, hasSortOrder, replacedDefinition);
+  }
+
+  /** Returns a text that differs after any change of the table's definition or of its used ids. */
+  public static String identifyDefinition(TableMetadata metadata) {
+    return List.of(
+            metadata.uuid(),
+            metadata.currentSchemaId(),
+            metadata.lastColumnId(),
+            metadata.defaultSpecId(),
+            metadata.specs().size(),
+            metadata.defaultSortOrderId())
+        .toString();
   }
 
   /** Returns the definition of a spec and its schema. */
@@ -63,6 +104,7 @@ public record TableDefinition(
         Json.decodeValue(SchemaParser.toJson(spec.schema()).getBytes(UTF_8), JsonNode.class),
         Json.decodeValue(PartitionSpecParser.toJson(spec).getBytes(UTF_8), JsonNode.class),
         Map.of(),
+        null,
         null,
         null);
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * a job of that table which is never committed. A request without SQL is a verification.
  *
  * @param metadataFile null unless the version is not published
- * @param version null for the current version of the metadata
+ * @param version null for the current version of the metadata, and 0 for none
  * @param jobId the job whose result is {@code t}, and whose inputs are visible; null if {@code t}
  *     is the whole version
  * @param baseVersion the version that is visible as {@code base} beside a job's result
@@ -36,6 +36,11 @@ public record Inspection(
   /** Returns the inspection of a published version. */
   public static Inspection ofVersion(long version, int rowLimit) {
     return new Inspection(null, version, null, 0, rowLimit);
+  }
+
+  /** Returns an inspection that reads only the inputs of its request, and not its table. */
+  public static Inspection ofInputs(int rowLimit) {
+    return ofVersion(0, rowLimit);
   }
 
   /** Returns the inspection of the version that a job would publish. */

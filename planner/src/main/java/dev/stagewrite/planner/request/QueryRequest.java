@@ -164,6 +164,23 @@ public record QueryRequest(
     return copyWith(options -> options.sql = value);
   }
 
+  /** Returns a copy with other {@code inputs}, and with the versions and options of only those. */
+  public QueryRequest withInputs(Map<String, List<Location>> value) {
+    return copyWith(
+        options -> {
+          options.inputs = value;
+          options.inputVersions = selectEntries(inputVersions, value.keySet());
+          options.csvOptions = selectEntries(csvOptions, value.keySet());
+          options.jsonOptions = selectEntries(jsonOptions, value.keySet());
+        });
+  }
+
+  private static <T> Map<String, T> selectEntries(Map<String, T> entries, Set<String> keys) {
+    Map<String, T> selected = new TreeMap<>(entries);
+    selected.keySet().retainAll(keys);
+    return selected;
+  }
+
   /** Returns a copy with other {@code inputVersions}. */
   public QueryRequest withInputVersions(Map<String, String> value) {
     return copyWith(options -> options.inputVersions = value);
@@ -316,6 +333,7 @@ public record QueryRequest(
   /** A modifiable copy of this request's optional fields. */
   private final class MutableOptions {
     private String sql = sql();
+    private Map<String, List<Location>> inputs = inputs();
     private @Nullable String where = where();
     private List<String> keys = keys();
     private @Nullable Inspection inspection = inspection();

@@ -195,6 +195,7 @@ final class FileSources {
         readDirectories.containsAll(listDirectories()) ? null : new TreeSet<>(readDirectories),
         null,
         null,
+        null,
         null);
   }
 }

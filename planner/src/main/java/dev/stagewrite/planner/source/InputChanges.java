@@ -76,7 +76,8 @@ public final class InputChanges {
               Change change =
                   changes.compareInput(
                       pinned,
-                      changes.locateInput(name, requireNonNull(locationsByName.get(name)), pinned));
+                      changes.locateInput(
+                          name, pinned.listLocations(locationsByName.get(name)), pinned));
               Optional<Location> file = change.modifiedFile().or(change::deletedFile);
               if (file.isPresent()) {
                 throw StagewriteException.ofInvalidInput(
@@ -111,9 +112,7 @@ public final class InputChanges {
    */
   public static List<String> checkCommittedJob(
       Table table, JobState state, Map<String, List<Location>> locationsByName) {
-    if (locationsByName.isEmpty()) {
-      return List.of();
-    }
+
     CommitResult result = requireNonNull(state.result());
     String commit =
         "Job '%s' was already published as version %s".formatted(result.jobId(), result.version());
@@ -121,6 +120,9 @@ public final class InputChanges {
     try {
       InputInventory inventory =
           InputInventory.findCommitted(table, result.jobId(), state.planId()).orElse(null);
+      if (inventory == null ? locationsByName.isEmpty() : inventory.inputs().isEmpty()) {
+        return List.of();
+      }
       if (inventory == null) {
         return List.of(
             commit
@@ -134,7 +136,7 @@ public final class InputChanges {
               (name, pinned) ->
                   changes
                       .checkCommittedInput(
-                          identity, name, requireNonNull(locationsByName.get(name)), pinned)
+                          identity, name, pinned.listLocations(locationsByName.get(name)), pinned)
                       .ifPresent(warning -> warnings.add(commit + ". " + warning)));
     } catch (StagewriteException e) {
       throw new StagewriteException(

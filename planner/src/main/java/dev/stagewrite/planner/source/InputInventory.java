@@ -1,8 +1,11 @@
 package dev.stagewrite.planner.source;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RecordFormat;
@@ -30,6 +33,8 @@ record InputInventory(Map<String, Entry> inputs) {
    * @param readDirectories the directories that the query's filters do not exclude; null for all
    * @param version the name by which the user selected the snapshot
    * @param snapshotReads null before format version 3
+   * @param table the location of a table, which the request lacks if its SQL names it; null before
+   *     format version 3
    */
   record Entry(
       List<ObjectInfo> files,
@@ -37,20 +42,30 @@ record InputInventory(Map<String, Entry> inputs) {
       @Nullable Set<String> readDirectories,
       @Nullable Long snapshotId,
       @Nullable String version,
-      @Nullable SnapshotReads snapshotReads) {
+      @Nullable SnapshotReads snapshotReads,
+      @Nullable Location table) {
     Entry {
       problems = Objects.requireNonNullElse(problems, List.of());
     }
 
     static Entry ofTable(
-        IcebergSource table, @Nullable String version, List<List<InputFilter>> scans) {
+        IcebergSource table,
+        Location location,
+        @Nullable String version,
+        List<List<InputFilter>> scans) {
       return new Entry(
           List.of(),
           List.of(),
           null,
           table.getSnapshotId(),
           version,
-          SnapshotReads.of(table, scans));
+          SnapshotReads.of(table, scans),
+          location);
+    }
+
+    /** Returns the input's locations. {@code requested} are those of the request, if it has it. */
+    List<Location> listLocations(@Nullable List<Location> requested) {
+      return requested == null || requested.isEmpty() ? List.of(requireNonNull(table)) : requested;
     }
 
     List<ObjectInfo> listReadFiles() {

@@ -84,6 +84,11 @@ public final class InputLocator {
                 environment.parallelism().startTask(() -> probeInput(name, locations))));
   }
 
+  /** Returns the metadata of the input {@code name} at {@code location}, if it is a table. */
+  public Optional<TableMetadata> findMetadata(String name, Location location) {
+    return Optional.ofNullable(locateInput(name, List.of(location)).metadata());
+  }
+
   Content locateInput(String name, List<Location> givenLocations) {
     Supplier<Supplier<Content>> started = startedInputs.remove(Map.entry(name, givenLocations));
     Content content = (started != null ? started.get() : probeInput(name, givenLocations)).get();

@@ -67,6 +67,53 @@ public final class InputResolver {
       Map<String, String> versions,
       SelectStatement statement,
       Function<Map<String, InputSource>, JobDefinition> planner) {
+    LocatedInputs inputs = locateInputs(locationsByName, versions);
+    DirectoryPruner.Pass pass = planInputs(inputs, statement.sql(), planner);
+    Map<String, InputInventory.Entry> inventory = new TreeMap<>();
+    inputs
+        .files()
+        .forEach(
+            (name, input) ->
+                inventory.put(
+                    name, input.toInventoryEntry(requireNonNull(pass.directories().get(name)))));
+    inputs
+        .tables()
+        .forEach(
+            (name, table) ->
+                inventory.put(
+                    name,
+                    InputInventory.Entry.ofTable(
+                        table,
+                        requireNonNull(locationsByName.get(name)).get(0).removeTrailingSlash(),
+                        versions.get(name),
+                        pass.scans().getOrDefault(name, List.of()))));
+    return pass.job()
+        .withAttachments(
+            Map.of(TableLayout.INVENTORY_NAME, new InputInventory(inventory).toPayload()));
+  }
+
+  /**
+   * Opens the inputs of a query that need not run as a job. It calls {@code planner}, as {@link
+   * #defineJob} does, only if an input consists of files.
+   */
+  public Map<String, InputSource> openInputs(
+      Map<String, List<Location>> locationsByName,
+      Map<String, String> versions,
+      String sql,
+      Function<Map<String, InputSource>, JobDefinition> planner) {
+    LocatedInputs inputs = locateInputs(locationsByName, versions);
+    Map<String, InputSource> sources = new TreeMap<>(inputs.tables());
+    if (!inputs.files().isEmpty()) {
+      sources.putAll(
+          planInputs(inputs, SelectStatement.parse(engine, sql).sql(), planner).sources());
+    }
+    return sources;
+  }
+
+  private record LocatedInputs(Map<String, IcebergSource> tables, Map<String, FileSources> files) {}
+
+  private LocatedInputs locateInputs(
+      Map<String, List<Location>> locationsByName, Map<String, String> versions) {
     Map<String, IcebergSource> tables = new ConcurrentHashMap<>();
     Map<String, FileSources> fileInputs = new ConcurrentHashMap<>();
     environment
@@ -86,30 +133,20 @@ public final class InputResolver {
                     openTable(name, input.getValue(), content.metadata(), versions.get(name)));
               }
             });
-    DirectoryPruner.Pass pass =
-        new DirectoryPruner(
-                environment,
-                fileInputs,
-                sources -> {
-                  sources.putAll(tables);
-                  return planner.apply(sources);
-                })
-            .planQuery(engine, statement.sql());
 
-    Map<String, InputInventory.Entry> inventory = new TreeMap<>();
-    fileInputs.forEach(
-        (name, input) ->
-            inventory.put(
-                name, input.toInventoryEntry(requireNonNull(pass.directories().get(name)))));
-    tables.forEach(
-        (name, table) ->
-            inventory.put(
-                name,
-                InputInventory.Entry.ofTable(
-                    table, versions.get(name), pass.scans().getOrDefault(name, List.of()))));
-    return pass.job()
-        .withAttachments(
-            Map.of(TableLayout.INVENTORY_NAME, new InputInventory(inventory).toPayload()));
+    return new LocatedInputs(tables, fileInputs);
+  }
+
+  private DirectoryPruner.Pass planInputs(
+      LocatedInputs inputs, String sql, Function<Map<String, InputSource>, JobDefinition> planner) {
+    return new DirectoryPruner(
+            environment,
+            inputs.files(),
+            sources -> {
+              sources.putAll(inputs.tables());
+              return planner.apply(sources);
+            })
+        .planQuery(engine, sql);
   }
 
   /** Opens one Iceberg table, or any number of files and prefixes that are all of one format. */
@@ -117,7 +154,9 @@ public final class InputResolver {
     return openInput(name, givenLocations, null);
   }
 
-  InputSource openInput(String name, List<Location> givenLocations, @Nullable String version) {
+  /** As above, with the {@code version} of a table. */
+  public InputSource openInput(
+      String name, List<Location> givenLocations, @Nullable String version) {
     InputLocator.Content content = locateInput(name, givenLocations, version);
     return content.metadata() == null
         ? createFileSources(name, givenLocations, content.listing()).openAllDirectories()

@@ -177,7 +177,7 @@ public final class UnprunedInputs {
 
   private InputSource openTable(String name, InputInventory.Entry entry) {
     Environment environment = job.getTable().getEnvironment();
-    List<Location> locations = listLocations(name);
+    List<Location> locations = entry.listLocations(listLocations(name));
     TableMetadata metadata = new InputLocator(environment).locateInput(name, locations).metadata();
     Snapshot snapshot =
         metadata == null || entry.snapshotId() == null

@@ -33,33 +33,33 @@ public final class InspectionPlanner {
       throw StagewriteException.ofInvalidInput(
           "The id of an inspection must start with '%s'", TableLayout.INSPECTION_JOB_PREFIX);
     }
-    InspectedVersion version = InspectedVersion.of(environment, request);
     if (request.sql().isEmpty()) {
       return VerificationBatch.defineJob(
-          version, Objects.requireNonNull(request.inspection()), slotCount);
+          InspectedVersion.of(environment, request),
+          Objects.requireNonNull(request.inspection()),
+          slotCount);
     }
-    try (Engine engine = version.getSession().openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
+    InspectedQuery query = new InspectedQuery(environment, request);
+    try (Engine engine = query.getSession().openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
       String expandedSql =
           SummarizeExpander.rewriteSql(
               engine,
               request.sql(),
               () ->
-                  version.openSources(engine, request.sql(), request.sql()).entrySet().stream()
+                  query.openSources(engine, request.sql()).entrySet().stream()
                       .collect(
                           Collectors.toMap(
                               Map.Entry::getKey, source -> source.getValue().getColumns())));
       String sql = SelectStatement.parse(engine, expandedSql).sql();
-      Map<String, InputSource> sources = version.openSources(engine, sql, request.sql());
+      Map<String, InputSource> sources = query.openSources(engine, sql);
       List<Column> columns =
           new LocalQuery(environment, engine, sql, sources).describeResult().columns();
       JobDefinition job =
-          new QueryPlanner(environment, slotCount)
-              .defineQuery(
-                  request.withSql(
-                      "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM (FROM (%s) LIMIT %s)"
-                          .formatted(sql, version.getRowLimit() + 1L)),
-                  version.getSession(),
-                  sources);
+          query.defineJob(
+              new QueryPlanner(environment, slotCount),
+              "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM (FROM (%s) LIMIT %s)"
+                  .formatted(sql, query.getRowLimit() + 1L),
+              sources);
       return new JobDefinition(
           job.mode(),
           job.definition(),

@@ -24,11 +24,13 @@ import dev.stagewrite.planner.QueryPlanner;
 import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.planner.statement.TableResolver;
 import dev.stagewrite.sql.order.AggregateOrderGuard;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +60,30 @@ public final class TableQuery implements QueryEvaluator {
   public QueryResult runQuery(Location location, @Nullable Long version, String sql, int rowLimit) {
     Table table = Table.at(environment, location);
     return runQuery(
-        Inspection.ofVersion(table.loadHead().getSnapshot(version).sequenceNumber(), rowLimit)
-            .toRequest(table, sql),
+        resolveNames(
+            Inspection.ofVersion(table.loadHead().getSnapshot(version).sequenceNumber(), rowLimit)
+                .toRequest(table, sql)),
         null);
+  }
+
+  /** Returns the inspection of a version with an input for each other table that its SQL names. */
+  public QueryRequest resolveNames(QueryRequest request) {
+    // Without a dot or a warehouse, the SQL can name no other table, and an engine takes time.
+    if (environment.warehouse() == null && request.sql().indexOf('.') < 0) {
+      return request;
+    }
+    Session session = new Session(request.timeZone(), environment.clock().millis());
+    try (Engine engine = session.openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
+      TableResolver resolver = new TableResolver(environment, engine, request);
+      Predicate<String> mayBeTable =
+          name ->
+              !name.equalsIgnoreCase(PinnedInput.TABLE_NAME)
+                  && !name.equalsIgnoreCase(request.table().getName());
+      return resolver.addInputs(
+          request.withSql(
+              DeepQueries.runTask(
+                  request.sql(), () -> resolver.resolveQuery(request.sql(), mayBeTable))));
+    }
   }
 
   /** Returns the inspection of the result of a job that is staged or published. */
@@ -108,23 +131,23 @@ public final class TableQuery implements QueryEvaluator {
   }
 
   private Optional<QueryResult> runOnEngine(QueryRequest request, long sizeLimitBytes) {
-    InspectedVersion version = InspectedVersion.of(environment, request);
-    Session session = version.getSession();
+    InspectedQuery query = new InspectedQuery(environment, request);
+    Session session = query.getSession();
     // A planning process is killed at twice its heap, so the engine must spill before that.
     try (Engine engine =
         session.openEngine(
             AggregateOrderGuard.limitThreads(
                     EngineSettings.ofAllCores(ScratchDirectory.chooseDefaultRoot()), request.sql())
                 .withMemoryLimitBytes(Runtime.getRuntime().maxMemory()))) {
-      Map<String, InputSource> sources = version.openSources(engine, request.sql(), request.sql());
+      Map<String, InputSource> sources = query.openSources(engine, request.sql());
       return new LocalQuery(environment, engine, request.sql(), sources)
           .runQuery(
               () ->
                   QueryPlan.parsePlan(
-                      new QueryPlanner(environment)
-                          .defineQuery(request, session, sources)
+                      query
+                          .defineJob(new QueryPlanner(environment), request.sql(), sources)
                           .producer()),
-              version.getRowLimit(),
+              query.getRowLimit(),
               sizeLimitBytes);
     }
   }

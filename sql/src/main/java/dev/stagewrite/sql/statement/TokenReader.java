@@ -130,6 +130,12 @@ public final class TokenReader {
     return content;
   }
 
+  /** Returns the last token of the parentheses that must follow. */
+  Token findClosingParenthesis() {
+    readParentheses();
+    return tokens.get(index - 1);
+  }
+
   /** Returns the comma-separated parts of the remaining tokens. */
   public List<TokenReader> readElements() {
     List<TokenReader> elements = new ArrayList<>();

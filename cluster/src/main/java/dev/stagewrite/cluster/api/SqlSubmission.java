@@ -1,0 +1,37 @@
+package dev.stagewrite.cluster.api;
+
+import dev.stagewrite.planner.request.IncrementalMode;
+import dev.stagewrite.query.statement.SqlRequest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement of a script. A client repeats it until the statement has finished.
+ *
+ * @param statementNumber starts at 1
+ * @param shouldRestart whether an open job of the statement gets a new plan
+ * @param priority that of the statement's job
+ * @param incremental present if CREATE TABLE AS recomputes only what the changes of its inputs
+ *     affect
+ */
+public record SqlSubmission(
+    SqlRequest script,
+    int statementNumber,
+    boolean shouldRestart,
+    int priority,
+    @Nullable IncrementalMode incremental) {
+
+  /** Refuses a submission without a script. */
+  public SqlSubmission {
+    Objects.requireNonNull(script, "script is missing");
+  }
+
+  /** Returns the submission of the script's first statement, with default settings. */
+  public static SqlSubmission of(SqlRequest script) {
+    return new SqlSubmission(script, 1, false, 0, null);
+  }
+
+  SqlSubmission withStatementNumber(int value) {
+    return new SqlSubmission(script, value, shouldRestart, priority, incremental);
+  }
+}

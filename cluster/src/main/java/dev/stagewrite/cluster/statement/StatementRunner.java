@@ -1,0 +1,144 @@
+package dev.stagewrite.cluster.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobService;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.inspect.InspectionCluster;
+import dev.stagewrite.query.statement.SqlRequest;
+import dev.stagewrite.query.statement.StatementPlan;
+import dev.stagewrite.query.statement.WarehouseChange;
+import dev.stagewrite.sql.statement.StatementParser;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one statement of a script. It only divides the text; {@code evaluator} does all that needs
+ * an engine.
+ *
+ * @param cluster runs large queries; null runs every query on one engine
+ * @param listener gets the progress of a job that writes
+ */
+record StatementRunner(
+    Environment environment,
+    JobService jobs,
+    StatementEvaluator evaluator,
+    @Nullable InspectionCluster cluster,
+    Consumer<JobProgress> listener) {
+
+  StatementResult runStatement(SqlSubmission submission) {
+    List<String> statements = submission.script().listStatements();
+    int number = submission.statementNumber();
+    if (number < 1 || number > statements.size()) {
+      throw StagewriteException.ofInvalidInput(
+          "The SQL has %d statements, and so no statement %d", statements.size(), number);
+    }
+    ScriptProgress progress = new ScriptProgress(environment, submission.script());
+    IntStream.range(1, number)
+        .filter(
+            earlier ->
+                !progress.mayHaveFinished(earlier)
+                    && StatementParser.isWrite(statements.get(earlier - 1)))
+        .findFirst()
+        .ifPresent(
+            earlier -> {
+              throw StagewriteException.ofInvalidInput(
+                  "Statement %d must finish before statement %d starts", earlier, number);
+            });
+    try {
+      return runText(
+              submission,
+              submission.script().selectStatement(number, statements.get(number - 1)),
+              progress)
+          .withLast(number == statements.size());
+    } catch (StagewriteException e) {
+      throw statements.size() == 1 || e.getCode() == ErrorCode.STORE_UNAVAILABLE
+          ? e
+          : new StagewriteException(
+              e.getCode(),
+              "Statement %d of %d failed: %s".formatted(number, statements.size(), e.getMessage()),
+              e);
+    }
+  }
+
+  private StatementResult runText(
+      SqlSubmission submission, SqlRequest request, ScriptProgress progress) {
+    int number = submission.statementNumber();
+    if (progress.hasFinished(number)) {
+      return describeEarlierRun(number, progress.getState());
+    }
+    WarehouseChange startedChange =
+        progress.getState().statementNumber() == number ? progress.getState().change() : null;
+    StatementPlan plan =
+        startedChange == null
+            ? evaluator.planStatement(request)
+            : new StatementPlan.ApplyChange(startedChange);
+    if (plan instanceof StatementPlan.ReturnRows rows) {
+      return StatementResult.ofRows(rows.result());
+    }
+    if (plan instanceof StatementPlan.RunQuery query) {
+      return StatementResult.ofRows(evaluator.runQuery(query.request(), cluster));
+    }
+    if (plan instanceof StatementPlan.ExplainJob explain) {
+      return StatementResult.ofExplanation(
+          jobs.explainQuery(applyIncremental(submission, explain.request())));
+    }
+    progress.recordStart(
+        number, plan instanceof StatementPlan.ApplyChange apply ? apply.change() : null);
+    if (progress.hasFinished(number)) {
+      return describeEarlierRun(number, progress.getState());
+    }
+    StatementResult result = applyPlan(submission, plan, progress.getState().change());
+    progress.recordEnd(number, result.job());
+    return result;
+  }
+
+  /** {@code change} is the recorded one, which another runner of the script may have planned. */
+  private StatementResult applyPlan(
+      SqlSubmission submission, StatementPlan plan, @Nullable WarehouseChange change) {
+    if (change != null) {
+      return StatementResult.ofMessage(change.applyChange(environment));
+    }
+    if (plan instanceof StatementPlan.RunJob job) {
+      return StatementResult.ofJob(
+          jobs.runJob(
+              JobSubmission.of(applyIncremental(submission, job.request()))
+                  .withRestart(submission.shouldRestart())
+                  .withPriority(submission.priority()),
+              listener));
+    }
+    return StatementResult.ofMessage(
+        plan instanceof StatementPlan.ChangeNothing nothing
+            ? nothing.reason()
+            : "An earlier run of the statement found nothing to change");
+  }
+
+  private static QueryRequest applyIncremental(SqlSubmission submission, QueryRequest job) {
+    return job.mode() == WriteMode.OVERWRITE ? job.withIncremental(submission.incremental()) : job;
+  }
+
+  private static StatementResult describeEarlierRun(int number, ScriptProgress.State state) {
+    CommitResult commit = state.commit();
+    return state.statementNumber() == number && commit != null
+        ? StatementResult.ofJob(
+            JobProgress.ofEmpty(
+                    new JobKey(requireNonNull(state.table()), commit.jobId()),
+                    JobProgress.Phase.COMMITTED,
+                    null)
+                .withResult(commit, 0)
+                .withEarlierOutcome())
+        : StatementResult.ofMessage("Statement " + number + " has finished in an earlier run");
+  }
+}

@@ -1,0 +1,231 @@
+package dev.stagewrite.planner.statement;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.TableProperties;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableDefinition;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.sql.analysis.SelectStatement;
+import dev.stagewrite.sql.statement.Alteration;
+import dev.stagewrite.sql.statement.QualifiedName;
+import dev.stagewrite.sql.statement.RowChange;
+import dev.stagewrite.sql.statement.Statement;
+import dev.stagewrite.sql.statement.Statement.ObjectKind;
+import dev.stagewrite.sql.statement.StatementParser;
+import dev.stagewrite.sql.statement.TokenReader;
+import dev.stagewrite.sql.syntax.SqlParser;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Converts a request whose SQL names tables, or is a statement that writes, to one over inputs
+ * alone. It runs when a job is planned, so a job's options have the user's text, and a resumed job
+ * does not depend on the present views.
+ */
+public final class StatementBinder {
+
+  /**
+   * What the planner plans.
+   *
+   * @param completion converts the planned job to that of the statement
+   * @param definitions the texts of the views and macros that were expanded
+   */
+  public record Binding(
+      QueryRequest request,
+      Optional<TableHead> head,
+      UnaryOperator<JobDefinition> completion,
+      List<String> definitions) {
+    Binding(
+        QueryRequest request, Optional<TableHead> head, UnaryOperator<JobDefinition> completion) {
+      this(request, head, completion, List.of());
+    }
+  }
+
+  private final Environment environment;
+  private final Engine engine;
+  private final QueryRequest request;
+  private final Optional<TableHead> head;
+  private final TableResolver resolver;
+
+  private StatementBinder(
+      Environment environment, Engine engine, QueryRequest request, Optional<TableHead> head) {
+    this.environment = environment;
+    this.engine = engine;
+    this.request = request;
+    this.head = head;
+    resolver = new TableResolver(environment, engine, request);
+  }
+
+  /** Binds {@code request}, whose parameters are bound, and whose table has {@code head}. */
+  public static Binding bindRequest(
+      Environment environment, Engine engine, QueryRequest request, Optional<TableHead> head) {
+    StatementBinder binder = new StatementBinder(environment, engine, request, head);
+    Binding binding =
+        StatementParser.isWrite(request.sql()) ? binder.bindStatement() : binder.bindQuery();
+    // The names of a check's own scope have no namespace.
+    List<String> checks =
+        request.checks().stream()
+            .map(check -> binder.resolveIfValid(check, name -> false))
+            .toList();
+    return new Binding(
+        binder.resolver.addInputs(binding.request().withChecks(checks)),
+        binding.head(),
+        binding.completion(),
+        binder.resolver.listDefinitions());
+  }
+
+  /** Returns the mode of the job of {@code statement}. */
+  public static WriteMode getMode(Statement.Write statement) {
+    if (statement instanceof RowChange) {
+      return WriteMode.MERGE;
+    }
+    return statement instanceof Statement.CreateTable ? WriteMode.OVERWRITE : WriteMode.APPEND;
+  }
+
+  /** Beside an input, a name without a namespace may be a misspelled input, and so is no table. */
+  private Binding bindQuery() {
+    return createBinding(
+        request.withSql(resolveIfValid(request.sql(), name -> request.inputs().isEmpty())));
+  }
+
+  /** The planner reports a text that is not one SELECT. */
+  private String resolveIfValid(String sql, Predicate<String> mayBeTable) {
+    SelectStatement.checkText(sql);
+    return SqlParser.tryParseStatements(engine, sql)
+            .filter(statements -> statements.size() == 1)
+            .isPresent()
+        ? resolver.resolveQuery(sql, mayBeTable)
+        : sql;
+  }
+
+  private Binding createBinding(QueryRequest resolved) {
+    return new Binding(resolved, head, UnaryOperator.identity());
+  }
+
+  private Binding bindStatement() {
+    Warehouse warehouse = new Warehouse(environment);
+    if (!(StatementParser.parseStatement(engine, request.sql())
+            instanceof Statement.Write statement)
+        || request.mode() != getMode(statement)
+        || !(statement.table().toString().equals(RowChange.TARGET_NAME)
+            || warehouse.locateTable(statement.table()).equals(request.table()))) {
+      throw StagewriteException.ofInvalidInput(
+          "The SQL must be exactly one SELECT statement. Run other statements with stagewrite sql");
+    }
+    if (statement instanceof Statement.CreateTable create) {
+      return bindCreate(create);
+    }
+    TableHead base =
+        head.orElseThrow(() -> warehouse.describeAbsence(ObjectKind.TABLE, statement.table()));
+    if (statement instanceof Statement.AlterTable alter) {
+      return bindAlter(alter, base);
+    }
+    if (statement instanceof Statement.Insert insert) {
+      return createBinding(
+          request.withSql(
+              "INSERT INTO %s %s %s %s"
+                  .formatted(
+                      insert.table().parts().stream()
+                          .map(Sql::quoteIdentifier)
+                          .collect(Collectors.joining(".")),
+                      insert.isByName() ? "BY NAME" : "",
+                      insert.columns().isEmpty()
+                          ? ""
+                          : insert.columns().stream()
+                              .map(Sql::quoteIdentifier)
+                              .collect(Collectors.joining(", ", "(", ")")),
+                      resolver.resolveQuery(insert.query(), name -> true))));
+    }
+    return bindChange(statement.table());
+  }
+
+  private Binding bindChange(QualifiedName table) {
+    TokenReader reader = new TokenReader(request.sql());
+    // TRUNCATE takes no alias.
+    String sql =
+        resolver.resolveChange(
+            reader.skipPhrase("TRUNCATE TABLE") || reader.skipPhrase("TRUNCATE")
+                ? "DELETE FROM " + reader.readText()
+                : request.sql());
+    RowChange change = (RowChange) StatementParser.parseStatement(engine, sql);
+    if (!change.table().toString().equals(RowChange.TARGET_NAME)) {
+      throw StagewriteException.ofInvalidInput(
+          "%s cannot change %s, because an input or a CTE has that name, or it has an AT clause",
+          change.kind(), table);
+    }
+    return createBinding(request.withSql(sql));
+  }
+
+  private Binding bindCreate(Statement.CreateTable create) {
+    if (head.isPresent() && create.ifExists() != Statement.IfExists.REPLACE) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s already exists. To replace its rows, write CREATE OR REPLACE TABLE",
+          create.table());
+    }
+    String query = create.query();
+    String fields = create.partitionFields();
+    QueryRequest resolved =
+        request
+            .withSql(
+                query == null
+                    ? formatEmptyQuery(
+                        create.columns().stream()
+                            .map(
+                                column ->
+                                    "CAST(NULL AS %s) AS %s"
+                                        .formatted(
+                                            column.typeSql(), Sql.quoteIdentifier(column.name()))))
+                    : resolver.resolveQuery(query, name -> true))
+            .withPartitionBy(fields == null || fields.isEmpty() ? List.of() : List.of(fields))
+            .withUnpartitioned(fields != null && fields.isEmpty())
+            .withSortBy(create.sortTerms())
+            .withProperties(create.properties());
+    Set<String> requiredNames =
+        create.columns().stream()
+            .filter(Statement.ColumnDefinition::isRequired)
+            .map(Statement.ColumnDefinition::name)
+            .collect(Collectors.toSet());
+    return new Binding(
+        resolved,
+        head,
+        job -> job.withDefinition(job.definition().withRequiredColumns(requiredNames)));
+  }
+
+  /** An ALTER is an append of no rows, whose commit replaces the table's definition. */
+  private Binding bindAlter(Statement.AlterTable alter, TableHead base) {
+    TableDefinition definition =
+        new AlterationPlanner(engine, Table.at(environment, request.table()), base, alter.table())
+            .planAlteration(alter.alteration());
+    Map<String, String> properties =
+        alter.alteration() instanceof Alteration.SetProperties change ? change.changes() : Map.of();
+    return new Binding(
+        request
+            .withSql(
+                formatEmptyQuery(
+                    definition.parseSpec().schema().columns().stream()
+                        .map(field -> "NULL AS " + Sql.quoteIdentifier(field.name()))))
+            .withProperties(properties),
+        Optional.empty(),
+        job ->
+            job.withDefinition(definition)
+                .withProperties(
+                    TableProperties.addCheckScopes(
+                        head, properties, request.mode(), request.toCheckScope())));
+  }
+
+  private static String formatEmptyQuery(Stream<String> items) {
+    return items.collect(Collectors.joining(", ", "SELECT ", " WHERE false"));
+  }
+}

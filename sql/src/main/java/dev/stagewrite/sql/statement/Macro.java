@@ -1,0 +1,206 @@
+package dev.stagewrite.sql.statement;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.sql.analysis.SelectStatement;
+import dev.stagewrite.sql.syntax.Item;
+import dev.stagewrite.sql.syntax.NodeMapper;
+import dev.stagewrite.sql.syntax.Query;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SyntaxPrinter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * A SQL macro: an expression in which arguments replace parameters. It is expanded in the text, so
+ * that the rewrite rules see it and no worker needs its definition.
+ *
+ * @param parameters the folded names, in order
+ */
+public record Macro(
+    List<String> parameters, Map<String, SqlExpression> defaults, SqlExpression body) {
+
+  /** Parses {@code (parameters) AS expression}. {@code finder} returns the macros that it calls. */
+  public static Macro parse(
+      Engine engine, String definition, Function<QualifiedName, Optional<Macro>> finder) {
+    ClauseParser parser = new ClauseParser(engine);
+    Function<TokenReader, SqlExpression> parseExpression =
+        reader -> {
+          String sql = "SELECT (" + reader.readText() + ")";
+          String expanded =
+              SelectStatement.parse(
+                      engine, expandCalls(engine, sql, parser.parseQuery(sql), finder))
+                  .sql();
+          return parser.parseExpression(new TokenReader(expanded.substring("SELECT ".length())));
+        };
+    TokenReader reader = new TokenReader(definition);
+    List<String> parameters = new ArrayList<>();
+    Map<String, SqlExpression> defaults = new HashMap<>();
+    for (TokenReader parameter : reader.readParentheses().readElements()) {
+      String name = SqlTypes.foldName(parameter.readName());
+      parameters.add(name);
+      if (parameter.skipPhrase(": =")) {
+        defaults.put(name, parseExpression.apply(parameter));
+      } else if (!parameter.isAtEnd()) {
+        throw parameter.createFailure("a parameter without a type");
+      }
+    }
+    reader.requirePhrase("AS");
+    SqlExpression body = reader.isAt("TABLE") ? null : parseExpression.apply(reader);
+    if (body == null
+        || body.hasNode(Query.class)
+        || defaults.values().stream().anyMatch(value -> value.hasNode(Query.class))) {
+      throw StagewriteException.ofInvalidInput(
+          "A macro must be an expression without a subquery. Store a query as a view");
+    }
+    return new Macro(parameters, defaults, body);
+  }
+
+  /** Refuses a body with an unknown function, or with a name that is no parameter. */
+  public void checkBody(Engine engine) {
+    // The parser leaves x in x.upper() among the qualifiers of the function.
+    if (body.hasNode(
+        SqlExpression.Call.class,
+        call ->
+            call.path().size() > 1 && parameters.contains(SqlTypes.foldName(call.path().get(0))))) {
+      throw StagewriteException.ofInvalidInput(
+          "A macro must pass its parameter as in upper(x), and not as in x.upper()");
+    }
+    if (defaults.values().stream()
+        .anyMatch(value -> value.hasNode(SqlExpression.ColumnReference.class))) {
+      throw StagewriteException.ofInvalidInput(
+          "The default of a macro's parameter must be a constant");
+    }
+    engine.execute(
+        "CREATE OR REPLACE TEMPORARY MACRO stagewrite_macro(%s) AS %s"
+            .formatted(
+                parameters.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", ")),
+                SyntaxPrinter.formatExpression(engine, body)));
+  }
+
+  /**
+   * Returns {@code sql}, whose tree is {@code query}, without calls of the macros of {@code
+   * finder}.
+   */
+  public static String expandCalls(
+      Engine engine, String sql, Query query, Function<QualifiedName, Optional<Macro>> finder) {
+    Set<String> functionNames =
+        query.findNodes(SqlExpression.Call.class).stream()
+            .filter(call -> !call.isOperator())
+            .map(SqlExpression.Call::getName)
+            .collect(Collectors.toSet());
+    List<Token> tokens = SqlLexer.listTokens(sql);
+    List<DottedName> names = DottedName.listNames(tokens);
+    String expanded = sql;
+    // From the end, so that earlier offsets stay valid and the arguments are expanded first.
+    for (int index = names.size() - 1; index >= 0; index--) {
+      DottedName name = names.get(index);
+      QualifiedName qualifiedName = QualifiedName.of(name.names());
+      boolean isCall =
+          name.getEndIndex() < tokens.size()
+              && tokens.get(name.getEndIndex()).matches("(")
+              && functionNames.contains(SqlTypes.foldName(qualifiedName.getName()));
+      Optional<Macro> macro = isCall ? finder.apply(qualifiedName) : Optional.empty();
+      if (macro.isPresent()) {
+        expanded = macro.get().expandCall(engine, expanded, name);
+      }
+    }
+    return expanded;
+  }
+
+  private String expandCall(Engine engine, String sql, DottedName name) {
+    List<Token> tokens = SqlLexer.listTokens(sql);
+    Token last =
+        new TokenReader(sql, tokens.subList(name.getEndIndex(), tokens.size()))
+            .findClosingParenthesis();
+    String text = sql.substring(name.getFirst().start(), last.end());
+    if (!(new ClauseParser(engine).parseExpression(new TokenReader(text))
+            instanceof SqlExpression.Call call)
+        || call.isDistinct()
+        || !call.orderKeys().isEmpty()) {
+      throw StagewriteException.ofInvalidInput("The macro call %s must have only arguments", text);
+    }
+    Map<String, SqlExpression> arguments = bindArguments(call, text);
+    checkLambdas(arguments, text);
+    SqlExpression expansion =
+        NodeMapper.transformTree(
+            body,
+            node ->
+                node instanceof SqlExpression.ColumnReference reference
+                    ? replaceParameter(reference, arguments)
+                    : node);
+    return new TextEdits(sql)
+        .replaceTokens(
+            name.getFirst(), last, "(" + SyntaxPrinter.formatExpression(engine, expansion) + ")")
+        .applyEdits();
+  }
+
+  private Map<String, SqlExpression> bindArguments(SqlExpression.Call call, String text) {
+    Map<String, SqlExpression> arguments = new HashMap<>();
+    for (Item argument : call.arguments()) {
+      String name =
+          argument.alias().isEmpty() && arguments.size() < parameters.size()
+              ? parameters.get(arguments.size())
+              : SqlTypes.foldName(argument.alias());
+      arguments.merge(
+          name,
+          argument.expression(),
+          (first, second) -> {
+            throw createArgumentFailure(text);
+          });
+    }
+    defaults.forEach(arguments::putIfAbsent);
+    if (!arguments.keySet().equals(Set.copyOf(parameters))) {
+      throw createArgumentFailure(text);
+    }
+    return arguments;
+  }
+
+  private StagewriteException createArgumentFailure(String text) {
+    return StagewriteException.ofInvalidInput(
+        "The macro call %s must have one argument for each of the parameters %s", text, parameters);
+  }
+
+  /** A lambda of the body must hide neither a parameter nor a name in an argument. */
+  private void checkLambdas(Map<String, SqlExpression> arguments, String text) {
+    Set<String> names = new HashSet<>(parameters);
+    arguments.values().forEach(argument -> names.addAll(listNames(argument)));
+    for (SqlExpression.Lambda lambda : body.findNodes(SqlExpression.Lambda.class)) {
+      if (lambda.hasKeyword() && !Collections.disjoint(names, listNames(lambda.parameters()))) {
+        throw StagewriteException.ofInvalidInput(
+            "In the macro call %s, the lambda parameters %s would hide another name. Qualify the column, or rename them",
+            text, listNames(lambda.parameters()));
+      }
+    }
+  }
+
+  private static List<String> listNames(SqlExpression expression) {
+    return expression.findNodes(SqlExpression.ColumnReference.class).stream()
+        .map(reference -> SqlTypes.foldName(reference.path().get(0)))
+        .toList();
+  }
+
+  private static SqlExpression replaceParameter(
+      SqlExpression.ColumnReference reference, Map<String, SqlExpression> arguments) {
+    SqlExpression value = arguments.get(SqlTypes.foldName(reference.path().get(0)));
+    if (value == null) {
+      return reference;
+    }
+    for (String field : reference.path().subList(1, reference.path().size())) {
+      value =
+          new SqlExpression.Call(
+              "struct_extract", List.of(value, SqlExpression.Literal.ofString(field)));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,214 @@
+package dev.stagewrite.sql.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.sql.syntax.FromItem;
+import dev.stagewrite.sql.syntax.Item;
+import dev.stagewrite.sql.syntax.Query;
+import dev.stagewrite.sql.syntax.QueryBody;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.TableSource.NamedTable;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the names of tables in a statement, and keeps the rest of its text. The parser decides
+ * which tokens are such names: a candidate is replaced by a marker, which must appear in the tree
+ * where a table was.
+ */
+public final class TableReferences {
+
+  private static final String MARKER_PREFIX = "stagewrite_table_";
+
+  /**
+   * A table that no CTE defines.
+   *
+   * @param version the unit and the value of an AT clause
+   */
+  public record Reference(QualifiedName name, @Nullable Item version) {}
+
+  private final String sql;
+  private final List<Token> tokens;
+  private final Function<String, Query> parser;
+  private final Query query;
+  private final List<FromItem> tables;
+  private final Set<NamedTable> externalTables = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** {@code parser} returns a tree with all nodes of a text like {@code sql}. */
+  public TableReferences(String sql, Function<String, Query> parser) {
+    this.sql = sql;
+    this.parser = parser;
+    tokens = SqlLexer.listTokens(sql);
+    query = parser.apply(sql);
+    tables = listNamedTables(query);
+    externalTables.addAll(query.listExternalTables());
+    for (QueryBody.RecursiveUnion union : query.findNodes(QueryBody.RecursiveUnion.class)) {
+      union.step().findNodes(NamedTable.class).stream()
+          .filter(
+              table ->
+                  table.path().size() == 1 && SqlTypes.isSameName(table.getName(), union.cteName()))
+          .forEach(externalTables::remove);
+    }
+  }
+
+  /** Returns the tables that no CTE defines. */
+  public List<NamedTable> listTables() {
+    return List.copyOf(externalTables);
+  }
+
+  /**
+   * Returns the text in which each table that satisfies {@code filter} is replaced by the name or
+   * subquery that {@code resolver} returns, if any. The table's name remains as its alias.
+   */
+  public String replaceTables(
+      Predicate<NamedTable> filter, Function<Reference, Optional<String>> resolver) {
+    Set<List<String>> paths =
+        externalTables.stream().filter(filter).map(NamedTable::path).collect(Collectors.toSet());
+    Map<Boolean, List<DottedName>> candidates =
+        DottedName.listNames(tokens).stream()
+            .filter(name -> paths.contains(name.getPath()))
+            .collect(Collectors.partitioningBy(name -> name.names().size() > 1));
+    // A marker after a dot cannot change the syntax. A single word may be a keyword.
+    Map<DottedName, FromItem> items = findTables(requireNonNull(candidates.get(true)));
+    requireNonNull(candidates.get(false)).forEach(name -> items.putAll(findTables(List.of(name))));
+    TextEdits edits = new TextEdits(sql);
+    Set<List<String>> replacedPaths = new HashSet<>();
+    items.forEach(
+        (name, item) -> {
+          NamedTable table = (NamedTable) item.source();
+          Optional.of(table)
+              .filter(filter)
+              .flatMap(
+                  unused ->
+                      resolver.apply(
+                          new Reference(QualifiedName.of(name.names()), table.version())))
+              .ifPresent(
+                  replacement -> {
+                    replaceTable(edits, name, item, replacement);
+                    replacedPaths.add(foldPath(table.path()));
+                  });
+        });
+    removeQualifiers(edits, replacedPaths, items.keySet());
+    return edits.applyEdits();
+  }
+
+  private static List<FromItem> listNamedTables(Query tree) {
+    return tree.findNodes(FromItem.class).stream()
+        .filter(item -> item.source() instanceof NamedTable)
+        .toList();
+  }
+
+  /** Returns those of {@code candidates} that name an external table. */
+  private Map<DottedName, FromItem> findTables(List<DottedName> candidates) {
+    Map<DottedName, FromItem> items =
+        new TreeMap<>(Comparator.comparingInt(DottedName::startIndex));
+    Map<String, DottedName> candidatesByMarker = new HashMap<>();
+    TextEdits edits = new TextEdits(sql);
+    for (DottedName name : candidates) {
+      String marker = MARKER_PREFIX + name.startIndex();
+      candidatesByMarker.put(marker, name);
+      edits.replaceTokens(name.getLast(), name.getLast(), Sql.quoteIdentifier(marker));
+    }
+    List<FromItem> markedTables =
+        candidates.isEmpty() ? List.of() : tryListTables(edits.applyEdits());
+    for (int index = 0; markedTables.size() == tables.size() && index < tables.size(); index++) {
+      DottedName name =
+          candidatesByMarker.get(((NamedTable) markedTables.get(index).source()).getName());
+      if (name != null && externalTables.contains((NamedTable) tables.get(index).source())) {
+        items.put(name, tables.get(index));
+      }
+    }
+    return items;
+  }
+
+  private List<FromItem> tryListTables(String text) {
+    try {
+      return listNamedTables(parser.apply(text));
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  private void replaceTable(TextEdits edits, DottedName name, FromItem item, String replacement) {
+    boolean needsAlias =
+        item.alias().isEmpty()
+            && !tokens
+                .get(name.startIndex() - 1)
+                .matches("DESCRIBE", "DESC", "SHOW", "SUMMARIZE", "TABLE");
+    edits.replaceTokens(
+        name.getFirst(),
+        name.getLast(),
+        (name.getFirst().start() == tokens.get(name.startIndex() - 1).end() ? " " : "")
+            + replacement
+            + (needsAlias ? " AS " + Sql.quoteIdentifier(item.getName()) : ""));
+    if (((NamedTable) item.source()).version() != null) {
+      int index = name.getEndIndex();
+      while (!tokens.get(index).matches("AT") || !tokens.get(index + 1).matches("(")) {
+        index++;
+      }
+      edits.replaceTokens(
+          tokens.get(index),
+          new TokenReader(sql, tokens.subList(index + 1, tokens.size())).findClosingParenthesis(),
+          "");
+    }
+  }
+
+  /** Shortens {@code namespace.table.column} to {@code table.column}. */
+  private void removeQualifiers(
+      TextEdits edits, Set<List<String>> tablePaths, Set<DottedName> tableNames) {
+    Set<List<String>> columnPaths =
+        query.findNodes(SqlExpression.ColumnReference.class).stream()
+            .map(SqlExpression.ColumnReference::path)
+            .collect(Collectors.toSet());
+    for (DottedName name : DottedName.listNames(tokens)) {
+      for (int length = name.names().size() - 1; length > 1; length--) {
+        List<String> path = foldPath(name.getPath().subList(0, length));
+        if (tablePaths.contains(path)
+            && columnPaths.contains(name.getPath())
+            && !tableNames.contains(name)) {
+          checkUniqueAlias(path, name);
+          Token table = name.names().get(length - 1);
+          edits.replaceTokens(name.getFirst(), table, Sql.quoteIdentifier(table.getName()));
+          break;
+        }
+      }
+    }
+  }
+
+  private void checkUniqueAlias(List<String> path, DottedName column) {
+    if (query.hasNode(
+        FromItem.class,
+        item ->
+            SqlTypes.isSameName(item.getName(), path.get(path.size() - 1))
+                && !(item.alias().isEmpty()
+                    && item.source() instanceof NamedTable table
+                    && foldPath(table.path()).equals(path)))) {
+      throw StagewriteException.ofInvalidInput(
+          "Several tables of the statement are named '%s'. Give them aliases, and use one in %s",
+          path.get(path.size() - 1), String.join(".", column.getPath()));
+    }
+  }
+
+  private static List<String> foldPath(List<String> path) {
+    return path.stream().map(SqlTypes::foldName).toList();
+  }
+}
