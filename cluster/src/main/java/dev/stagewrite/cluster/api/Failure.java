@@ -69,4 +69,13 @@ public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss los
   public String toSingleLine() {
     return message.replaceAll("\\s*\\R\\s*", " ");
   }
+
+  /**
+   * Returns an abort with the {@code earlier} failure of its job, and any other failure unchanged.
+   */
+  public Failure addCause(@Nullable Failure earlier) {
+    return code == ErrorCode.JOB_ABORTED && earlier != null && earlier.code != ErrorCode.JOB_ABORTED
+        ? new Failure(code, message + ". It had failed: " + earlier.message)
+        : this;
+  }
 }

@@ -93,18 +93,19 @@ public record JobProfile(
 
   /** Returns the profile of a job without measurements. */
   public static JobProfile ofOutcome(
-      JobProgress progress, long submittedAtMillis, long durationMillis) {
+      JobProgress progress, String sql, long submittedAtMillis, long durationMillis) {
     return of(
-        progress, "", submittedAtMillis, durationMillis, durationMillis, 0, List.of(), List.of());
+        progress, sql, submittedAtMillis, durationMillis, durationMillis, 0, List.of(), List.of());
   }
 
   /** Returns a copy with the outcome in {@code progress}. */
   public JobProfile withOutcome(JobProgress progress) {
+    Failure next = progress.failure();
     return new JobProfile(
         key,
         progress.phase(),
         progress.result(),
-        progress.failure(),
+        next == null ? null : next.addCause(failure),
         sql,
         submittedAtMillis,
         durationMillis,

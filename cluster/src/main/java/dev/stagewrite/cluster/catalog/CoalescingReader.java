@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Shares reads of one value between concurrent callers, without ever returning a stale one: each
  * caller gets the result of a read that started after its call. Thread-safe.
  */
-final class CoalescingReader<T> {
+public final class CoalescingReader<T> {
   /**
    * More than one, so that a read that is stuck on a failed store node does not stall the following
    * callers.
@@ -21,12 +21,12 @@ final class CoalescingReader<T> {
   private @Nullable CompletableFuture<T> nextResult;
   private int runningCount;
 
-  CoalescingReader(Supplier<T> read, Executor executor) {
+  public CoalescingReader(Supplier<T> read, Executor executor) {
     this.read = read;
     this.executor = executor;
   }
 
-  synchronized CompletableFuture<T> readValue() {
+  public synchronized CompletableFuture<T> readValue() {
     if (nextResult != null) {
       return nextResult;
     }

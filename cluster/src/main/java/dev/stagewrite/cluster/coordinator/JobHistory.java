@@ -80,6 +80,7 @@ final class JobHistory {
                   ? progress.withPhase(profile.phase(), profile.failure())
                   : progress.withResult(profile.result(), 0),
               ScheduleStatus.EMPTY,
+              profile.submittedAtMillis(),
               profile.durationMillis());
       synchronized (this) {
         statuses.replace(key, Optional.empty(), Optional.of(status));

@@ -368,7 +368,10 @@ final class JobManager implements JobService {
         && outcomes.findState(key).isEmpty()) {
       JobStatus status = job.getStatus();
       return JobProfile.ofOutcome(
-          status.progress(), job.getEntry().submittedAtMillis(), status.elapsedMillis());
+          status.progress(),
+          job.getSql(),
+          job.getEntry().submittedAtMillis(),
+          status.elapsedMillis());
     }
     return Optional.ofNullable(job)
         .flatMap(ManagedJob::captureActiveProfile)

@@ -8,4 +8,5 @@ import dev.stagewrite.cluster.scheduling.ScheduleStatus;
  *
  * @param elapsedMillis how long this coordinator has worked on it
  */
-public record JobStatus(JobProgress progress, ScheduleStatus schedule, long elapsedMillis) {}
+public record JobStatus(
+    JobProgress progress, ScheduleStatus schedule, long submittedAtMillis, long elapsedMillis) {}

@@ -56,7 +56,7 @@ final class ManagedJob implements StageTracker.Owner {
 
   private final TermContext context;
   private final JobKey key;
-  private final long startNanos;
+
   private final CountDownLatch endLatch = new CountDownLatch(1);
   private final AtomicInteger zombieWriteCount = new AtomicInteger();
 
@@ -95,7 +95,7 @@ final class ManagedJob implements StageTracker.Owner {
     this.entry = entry;
     this.state = state;
     this.mayBeRegistered = state == LifecycleState.LOADING;
-    this.startNanos = context.tasks().getNanos();
+
     if (state != LifecycleState.LOADING) {
       crashWindowEnd.complete(null);
     }
@@ -451,7 +451,9 @@ final class ManagedJob implements StageTracker.Owner {
       return;
     }
     Failure failure = progress.failure();
-    finalStatus = new JobStatus(progress, ScheduleStatus.EMPTY, getElapsedMillis());
+    finalStatus =
+        new JobStatus(
+            progress, ScheduleStatus.EMPTY, entry.submittedAtMillis(), getElapsedMillis());
     // A job that was found ended keeps the profile of the run that ended it.
     if (tracker != null
         || (state == LifecycleState.LOADING
@@ -520,6 +522,11 @@ final class ManagedJob implements StageTracker.Owner {
     return key;
   }
 
+  String getSql() {
+    JobSubmission known = submission;
+    return known == null ? "" : known.query().sql();
+  }
+
   JobEntry getEntry() {
     return entry;
   }
@@ -561,6 +568,7 @@ final class ManagedJob implements StageTracker.Owner {
     return new JobStatus(
         getProgress(),
         current == null ? ScheduleStatus.EMPTY : current.getScheduleStatus(),
+        entry.submittedAtMillis(),
         finalStatus == null ? getElapsedMillis() : finalStatus.elapsedMillis());
   }
 
@@ -571,14 +579,14 @@ final class ManagedJob implements StageTracker.Owner {
 
   private Supplier<JobProfile> captureProfile(JobProgress progress) {
     StageTracker current = tracker;
-    long durationMillis = context.environment().clock().millis() - entry.submittedAtMillis();
+    long durationMillis = getElapsedMillis();
     long planningMillis = state == LifecycleState.OPENING ? durationMillis : 0;
     return current != null
         ? current.captureProfile(progress, durationMillis)
         : () ->
             JobProfile.of(
                 progress,
-                "",
+                getSql(),
                 entry.submittedAtMillis(),
                 durationMillis,
                 planningMillis,
@@ -588,6 +596,6 @@ final class ManagedJob implements StageTracker.Owner {
   }
 
   private long getElapsedMillis() {
-    return (context.tasks().getNanos() - startNanos) / 1_000_000;
+    return context.environment().clock().millis() - entry.submittedAtMillis();
   }
 }

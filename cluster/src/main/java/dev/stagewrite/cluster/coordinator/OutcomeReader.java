@@ -140,9 +140,14 @@ record OutcomeReader(Environment environment) {
   /** Keeps the commit latency of {@code known}, unless {@code endedState} has another outcome. */
   private static JobProgress mergeOutcome(JobProgress known, JobState endedState) {
     CommitResult result = known.result();
-    return result != null && result.equals(endedState.result())
-        ? known
-        : known.withOutcome(endedState);
+    if (result != null && result.equals(endedState.result())) {
+      return known;
+    }
+    JobProgress merged = known.withOutcome(endedState);
+    Failure failure = merged.failure();
+    return failure == null
+        ? merged
+        : merged.withPhase(merged.phase(), failure.addCause(known.failure()));
   }
 
   /** Returns whether a job that ended as {@code progress} can be resumed. */

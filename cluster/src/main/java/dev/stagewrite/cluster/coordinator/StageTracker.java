@@ -372,13 +372,19 @@ final class StageTracker implements JobListener {
     return () ->
         JobProfile.of(
             progress,
-            truncateText(job.getPlan().options().getOrDefault("sql", ""), PROFILE_SQL_LIMIT),
+            truncateText(describeSql(job.getPlan().options()), PROFILE_SQL_LIMIT),
             entry.submittedAtMillis(),
             durationMillis,
             planningMillis,
             unmeasuredMillis,
             statistics.stages().stream().map(this::completeStageProfile).toList(),
             statistics.timeline());
+  }
+
+  /** A delete or a compaction has only a condition. */
+  private static String describeSql(Map<String, String> options) {
+    String sql = options.getOrDefault("sql", "");
+    return sql.isEmpty() && options.containsKey("where") ? "WHERE " + options.get("where") : sql;
   }
 
   /** Unlike the scheduler, the committer knows the published batches of earlier trackers. */

@@ -66,7 +66,11 @@ final class StatusRefresher {
                             status.progress(), Optional.of(status.progress())))
                     .map(
                         progress ->
-                            new JobStatus(progress, status.schedule(), status.elapsedMillis()))
+                            new JobStatus(
+                                progress,
+                                status.schedule(),
+                                status.submittedAtMillis(),
+                                status.elapsedMillis()))
                     .stream())
         .toList();
   }

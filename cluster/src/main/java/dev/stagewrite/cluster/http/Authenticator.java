@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a request pass only with a credential that its path accepts. */
 final class Authenticator implements Handler<RoutingContext> {
+  /** A probe of Kubernetes or a load balancer has no credential, so it gets no details. */
+  static final String PROBE_PATH = "/healthz";
+
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String BASIC_PREFIX = "Basic ";
   private static final String FULL_TOKEN_KEY = "hasFullToken";
@@ -56,6 +59,7 @@ final class Authenticator implements Handler<RoutingContext> {
         matchesToken(token, settings.token()) || matchesToken(token, settings.secondaryToken());
     context.put(FULL_TOKEN_KEY, hasFullToken);
     if (hasFullToken
+        || path.equals(PROBE_PATH)
         || ((isCatalog || isPage || READ_ONLY_OPERATIONS.contains(path))
             && (matchesToken(token, settings.readToken())
                 || matchesToken(token, settings.secondaryReadToken())))) {

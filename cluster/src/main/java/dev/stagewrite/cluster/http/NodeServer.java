@@ -70,12 +70,11 @@ final class NodeServer implements AutoCloseable {
           "When the first certificate of this node's chain expires",
           () -> expirySeconds);
     }
-    // A probe of Kubernetes or a load balancer has no credential, so it gets no details.
+    router.route().handler(new Authenticator(settings));
     router
-        .get("/healthz")
+        .get(Authenticator.PROBE_PATH)
         .handler(
             context -> context.response().setStatusCode(health.get().isReady() ? 200 : 503).end());
-    router.route().handler(new Authenticator(settings));
     router
         .get("/_admin/health")
         .handler(

@@ -134,7 +134,7 @@ final class RequestForwarder {
                       "This standby cannot reach the active coordinator "
                           + activeName
                           + ": "
-                          + failure));
+                          + failure.getMessage()));
             });
   }
 

@@ -23,7 +23,7 @@ final class SqlRedactor {
     }
     ObjectNode document = Json.MAPPER.valueToTree(response);
     if (document.has("sql")) {
-      document.put("sql", "");
+      document.put("sql", "").put("isSqlHidden", true);
     }
     for (JsonNode failure : document.findValues("failure")) {
       if (failure instanceof ObjectNode object) {

@@ -2,24 +2,37 @@ package dev.stagewrite.cluster.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
+import dev.stagewrite.cluster.catalog.CoalescingReader;
 import dev.stagewrite.cluster.catalog.TableCatalog;
+import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.core.storage.Location;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /** The status page: static files, and the JSON documents that its script renders. */
 final class StatusRoutes {
   /** Below the timeout of the page's script. */
   private static final Duration FORWARDED_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final int PROFILE_THREAD_COUNT = 64;
+  private static final int PROFILE_READER_LIMIT = 1000;
+
+  /** The pages of one job share a thread, so that a hung catalog blocks no other request. */
+  private final LoadingCache<JobKey, CoalescingReader<JobProfile>> profileReaders;
 
   private final Coordinator coordinator;
   private final TableCatalog catalog;
@@ -29,6 +42,11 @@ final class StatusRoutes {
     this.forwarder = forwarder;
     this.coordinator = coordinator;
     this.catalog = catalog;
+    Executor threads = ThreadPools.createBoundedExecutor("stagewrite-page", PROFILE_THREAD_COUNT);
+    this.profileReaders =
+        Caffeine.newBuilder()
+            .maximumSize(PROFILE_READER_LIMIT)
+            .build(key -> new CoalescingReader<>(() -> coordinator.getProfile(key), threads));
   }
 
   void addRoutes(Router router) {
@@ -38,39 +56,10 @@ final class StatusRoutes {
     for (String name : List.of("common.js", "status.js", "job.js")) {
       addFile(router, "/" + name, name, "text/javascript");
     }
+    router.get("/job.json").handler(this::forwardToActive).handler(this::sendProfile);
+    router.get("/active-status.json").handler(this::forwardToActive);
     router
-        .get("/job.json")
-        .handler(
-            context -> {
-              if (forwarder.shouldForward(context)) {
-                forwarder.forwardRequest(
-                    context,
-                    new byte[0],
-                    requireNonNull(coordinator.getActiveName()),
-                    FORWARDED_TIMEOUT);
-              } else {
-                context.next();
-              }
-            })
-        .blockingHandler(
-            context -> {
-              try {
-                NodeServer.sendJson(
-                    context,
-                    200,
-                    SqlRedactor.redactResponse(
-                        context,
-                        coordinator.getProfile(
-                            new JobKey(
-                                Location.parse(context.request().getParam("table", "")),
-                                context.request().getParam("jobId", "")))));
-              } catch (RuntimeException e) {
-                NodeServer.sendFailure(context, e);
-              }
-            },
-            false);
-    router
-        .get("/status.json")
+        .getWithRegex("/(active-)?status\\.json")
         .blockingHandler(
             context ->
                 NodeServer.sendJson(
@@ -86,6 +75,28 @@ final class StatusRoutes {
                     .onSuccess(
                         versions -> NodeServer.sendJson(context, 200, Map.of("versions", versions)))
                     .onFailure(thrown -> NodeServer.sendFailure(context, thrown)));
+  }
+
+  private void forwardToActive(RoutingContext context) {
+    if (forwarder.shouldForward(context)) {
+      forwarder.forwardRequest(
+          context, new byte[0], requireNonNull(coordinator.getActiveName()), FORWARDED_TIMEOUT);
+    } else {
+      context.next();
+    }
+  }
+
+  private void sendProfile(RoutingContext context) {
+    Future.succeededFuture(context.request())
+        .map(
+            request ->
+                new JobKey(
+                    Location.parse(request.getParam("table", "")), request.getParam("jobId", "")))
+        .compose(key -> Future.fromCompletionStage(profileReaders.get(key).readValue()))
+        .onSuccess(
+            profile ->
+                NodeServer.sendJson(context, 200, SqlRedactor.redactResponse(context, profile)))
+        .onFailure(thrown -> NodeServer.sendFailure(context, thrown));
   }
 
   private static void addFile(Router router, String path, String resourceName, String mediaType) {

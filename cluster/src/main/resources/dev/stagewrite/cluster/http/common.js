@@ -19,11 +19,34 @@ function formatTime(timeMillis) {
   return new Date(timeMillis).toISOString().slice(0, 19).replace("T", " ");
 }
 
+// Replaces only the nodes that differ, so that the user's selection and focus survive a refresh.
+function updateChildren(parent, ...children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(child);
+    } else if (current.nodeType === Node.ELEMENT_NODE && current.cloneNode().isEqualNode(child.cloneNode())) {
+      updateChildren(current, ...child.childNodes);
+    } else if (!current.isEqualNode(child)) {
+      current.replaceWith(child);
+    }
+  });
+  [...parent.childNodes].slice(children.length).forEach((node) => node.remove());
+}
+
+function setText(id, text) {
+  updateChildren(document.getElementById(id), new Text(text));
+}
+
+function formatPhase(phase) {
+  return phase.toLowerCase().replace("_", " ");
+}
+
 // `columns` maps each heading to a function of a row. Numbers are formatted and right-aligned.
 function renderTable(id, rows, emptyText, columns) {
   const container = document.getElementById(id);
   if (rows.length === 0) {
-    container.replaceChildren(createElement("p", { className: "empty" }, emptyText));
+    updateChildren(container, createElement("p", { className: "empty" }, emptyText));
     return;
   }
   const createCell = (tag, value, content) =>
@@ -35,7 +58,7 @@ function renderTable(id, rows, emptyText, columns) {
     const value = getValue(row);
     return createCell("td", value, typeof value === "number" ? numberFormat.format(value) : value ?? "");
   })));
-  container.replaceChildren(createElement("table", {}, createElement("tr", {}, ...headings), ...bodyRows));
+  updateChildren(container, createElement("table", {}, createElement("tr", {}, ...headings), ...bodyRows));
 }
 
 function createSvgElement(tag, attributes, ...children) {
@@ -50,7 +73,9 @@ function isRunning(phase) {
 }
 
 async function fetchDocument(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) }).catch(() => {
+    throw new Error("This coordinator does not answer.");
+  });
   const body = await response.json();
   if (!response.ok) {
     throw new Error(body.message);
@@ -65,7 +90,8 @@ async function refreshPage(render) {
     await render();
     error.hidden = true;
   } catch (failure) {
-    error.textContent = `The page is not up to date: ${failure.message}`;
+    setText("summary", "");
+    setText("error", `The page is not up to date. ${failure.message}`);
     error.hidden = false;
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS, render);

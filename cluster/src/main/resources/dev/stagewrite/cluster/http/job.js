@@ -117,21 +117,13 @@ function renderTimeline(batches) {
     createSvgElement("svg", { viewBox: `0 0 ${TIMELINE.width} ${y}` }, ...shapes));
 }
 
-// Replacing equal text would clear the user's selection.
-function setText(id, text) {
-  const element = document.getElementById(id);
-  if (element.textContent !== text) {
-    element.textContent = text;
-  }
-}
-
 function renderProfile(profile) {
   const version = profile.result ? ` as version ${profile.result.version}` : "";
-  setText("summary", `Job ${profile.key.jobId} of ${profile.key.table}: ${profile.phase.toLowerCase()}${version}, `
+  setText("summary", `Job ${profile.key.jobId} of ${profile.key.table}: ${formatPhase(profile.phase)}${version}, `
     + `${formatSeconds(profile.durationMillis)} from ${formatTime(profile.submittedAtMillis)} UTC.`);
   setText("failure", profile.failure?.message ?? "");
   setText("bottleneck", `${profile.bottleneck}.`);
-  setText("sql", profile.sql || "Not available. The read token does not show SQL.");
+  setText("sql", profile.sql || (profile.isSqlHidden ? "The read token does not show SQL." : "The job has no SQL."));
   renderGraph(profile.stages);
   renderStages(profile.stages);
   const slowestBatches = profile.stages.flatMap((stage) => stage.slowestBatches)
@@ -152,6 +144,8 @@ function renderProfile(profile) {
     "Input": (batch) => batch.input,
   });
 }
+
+document.title = `${new URLSearchParams(location.search).get("jobId")} - Stagewrite`;
 
 refreshPage(async () => {
   const profile = await fetchDocument(`job.json${location.search}`);

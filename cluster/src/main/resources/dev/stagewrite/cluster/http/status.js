@@ -17,7 +17,8 @@ function renderJobs(jobs, emptyText) {
     "Job": ({ progress: { key } }) => createElement("a", { href: `job?${new URLSearchParams(key)}` }, key.jobId),
     "Table": ({ progress: { key } }) =>
       createElement("a", { href: `?${new URLSearchParams({ table: key.table })}` }, key.table),
-    "Phase": (job) => job.progress.phase.toLowerCase(),
+    "Phase": (job) => formatPhase(job.progress.phase),
+    "Submitted (UTC)": (job) => formatTime(job.submittedAtMillis),
     "Batches": ({ progress }) => createElement("span", { className: "number" },
       createElement("progress", { max: Math.max(1, progress.batchCount), value: progress.stagedBatchCount }),
       `${numberFormat.format(progress.stagedBatchCount)} of ${numberFormat.format(progress.batchCount)}`),
@@ -52,13 +53,12 @@ function createChart(samples, unit, getTotal) {
   return createElement("figure", {}, createElement("figcaption", {}, caption), chart, axis);
 }
 
-function renderStatus(status) {
+function renderStatus(status, standbyName) {
   const slotCount = status.workers.reduce((sum, worker) => sum + worker.slotCount, 0);
-  document.getElementById("summary").textContent = status.role === "active"
+  const prefix = standbyName ? `${standbyName} is a standby. ` : "";
+  setText("summary", prefix + (status.role === "active"
     ? `${status.name} is active in epoch ${status.epoch}. Workers: ${status.workers.length}. Slots: ${slotCount}.`
-    : status.role === "standby"
-      ? `${status.name} is a standby. Jobs and workers are on the active coordinator: ${status.activeName}.`
-      : `${status.name} is ${status.role}: the store has not answered, so the active coordinator is unknown.`;
+    : `${status.name} is ${status.role}, and the active coordinator is unknown.`));
   renderJobs([...status.jobs].reverse()
     .sort((first, second) => isRunning(second.progress.phase) - isRunning(first.progress.phase)),
     status.role === "active" ? "No jobs." : "Only the active coordinator lists the jobs.");
@@ -87,8 +87,10 @@ async function renderHistory(tables) {
   const table = selectedTable || tables[0];
   const input = document.getElementById("table");
   input.defaultValue = table ?? "";
-  const versions = table ? (await fetchDocument(`history.json?${new URLSearchParams({ table })}`)).versions : [];
-  renderTable("history", versions, "No versions.", {
+  // A table that cannot be read does not make the rest of the page outdated.
+  const { versions = [], message } = table
+    ? await fetchDocument(`history.json?${new URLSearchParams({ table })}`).catch((failure) => failure) : {};
+  renderTable("history", versions, message ?? "No versions.", {
     "Version": (version) => `${version.version}${version.isCurrent ? " (current)" : ""}`,
     "Job": (version) => version.jobId,
     "Committed (UTC)": (version) => formatTime(version.timeMillis),
@@ -98,8 +100,14 @@ async function renderHistory(tables) {
   });
 }
 
+if (selectedTable) {
+  document.querySelector("main").prepend(document.getElementById("table-history"));
+}
+
 refreshPage(async () => {
-  const status = await fetchDocument("status.json");
-  renderStatus(status);
+  const own = await fetchDocument("status.json");
+  const isStandby = own.role === "standby";
+  const status = isStandby ? await fetchDocument("active-status.json") : own;
+  renderStatus(status, isStandby && own.name);
   await renderHistory([...new Set(status.jobs.map((job) => job.progress.key.table).reverse())]);
 });

@@ -161,4 +161,42 @@ class StatusPageTest {
     assertThat(fetchProfileFromStandby("job").at("/failure/message").asText())
         .contains("missing_column");
   }
+
+  @Test
+  void standbyShowsTheJobsOfTheActiveCoordinator() {
+    long startMillis = System.currentTimeMillis();
+    runJob("job", "FROM events", true);
+
+    JsonNode status = fetchDocument(1, "/active-status.json");
+
+    assertThat(status.path("role").asText()).isEqualTo("active");
+    assertThat(status.at("/jobs/0/submittedAtMillis").asLong()).isGreaterThanOrEqualTo(startMillis);
+  }
+
+  @Test
+  void abortKeepsTheCauseOfAFailedJob() {
+    assertThatThrownBy(() -> runJob("job", "SELECT (id || 'x')::INT AS id FROM events", true))
+        .hasMessageContaining("Could not convert");
+
+    cluster.createClient().abortJob(new JobKey(cluster.getWarehouse().resolve("result"), "job"));
+
+    assertThat(List.of(fetchProfileFromStandby("job"), fetchDocument(0, "/status.json")))
+        .allSatisfy(
+            document ->
+                assertThat(document.toString()).contains("was aborted", "Could not convert"));
+  }
+
+  @Test
+  void showsSqlOfARefusedJobAndConditionOfADelete() {
+    JobKey refused = new JobKey(cluster.getWarehouse().resolve("result"), "refused");
+    assertThatThrownBy(() -> runJob("refused", "SELECT missing_column", true))
+        .hasMessageContaining("missing_column");
+    runJob("job", "FROM events", true);
+    JobSubmission delete =
+        JobSubmission.of(QueryRequest.ofDelete("delete", refused.table(), "id = 3"));
+    cluster.startJob(delete).join();
+
+    assertThat(cluster.createClient().getProfile(refused).sql()).isEqualTo("SELECT missing_column");
+    assertThat(cluster.createClient().getProfile(delete.toKey()).sql()).isEqualTo("WHERE id = 3");
+  }
 }
