@@ -93,9 +93,20 @@ public record JobProfile(
 
   /** Returns the profile of a job without measurements. */
   public static JobProfile ofOutcome(
-      JobProgress progress, String sql, long submittedAtMillis, long durationMillis) {
+      JobProgress progress,
+      String sql,
+      long submittedAtMillis,
+      long durationMillis,
+      long planningMillis) {
     return of(
-        progress, sql, submittedAtMillis, durationMillis, durationMillis, 0, List.of(), List.of());
+        progress,
+        sql,
+        submittedAtMillis,
+        durationMillis,
+        planningMillis,
+        durationMillis - planningMillis,
+        List.of(),
+        List.of());
   }
 
   /** Returns a copy with the outcome in {@code progress}. */

@@ -370,7 +370,8 @@ final class JobManager implements JobService {
       return JobProfile.ofOutcome(
           status.progress(),
           job.getSql(),
-          job.getEntry().submittedAtMillis(),
+          status.submittedAtMillis(),
+          status.elapsedMillis(),
           status.elapsedMillis());
     }
     return Optional.ofNullable(job)

@@ -584,15 +584,8 @@ final class ManagedJob implements StageTracker.Owner {
     return current != null
         ? current.captureProfile(progress, durationMillis)
         : () ->
-            JobProfile.of(
-                progress,
-                getSql(),
-                entry.submittedAtMillis(),
-                durationMillis,
-                planningMillis,
-                durationMillis - planningMillis,
-                List.of(),
-                List.of());
+            JobProfile.ofOutcome(
+                progress, getSql(), entry.submittedAtMillis(), durationMillis, planningMillis);
   }
 
   private long getElapsedMillis() {

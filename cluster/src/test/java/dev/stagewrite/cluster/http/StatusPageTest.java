@@ -20,8 +20,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,5 +203,38 @@ class StatusPageTest {
 
     assertThat(cluster.createClient().getProfile(refused).sql()).isEqualTo("SELECT missing_column");
     assertThat(cluster.createClient().getProfile(delete.toKey()).sql()).isEqualTo("WHERE id = 3");
+  }
+
+  @Test
+  void pagesOfAJobWhoseTableHangsDoNotBlockTheMetrics() {
+    CompletableFuture<Void> outageEnd = new CompletableFuture<>();
+    AtomicInteger blockedCount = new AtomicInteger();
+    cluster.startCoordinator(
+        "_other_cluster",
+        (operation, location) -> {
+          if (location.uri().contains("/hung/")) {
+            blockedCount.incrementAndGet();
+            outageEnd.join();
+          }
+        });
+    Function<String, CompletableFuture<HttpResponse<Void>>> sendRequest =
+        path ->
+            HttpClient.newHttpClient()
+                .sendAsync(
+                    HttpRequest.newBuilder(cluster.getEndpoints().get(2).resolve(path))
+                        .header("Authorization", "Bearer " + ClusterFixture.READ_TOKEN)
+                        .build(),
+                    HttpResponse.BodyHandlers.discarding());
+    String jobPath = "/job.json?jobId=job&table=" + cluster.getWarehouse().resolve("hung");
+    try {
+      // More than the HTTP server has threads for blocking handlers.
+      List<?> pageRequests = Stream.generate(() -> sendRequest.apply(jobPath)).limit(30).toList();
+      ClusterFixture.waitUntil(() -> blockedCount.get() > 0);
+
+      assertThat(sendRequest.apply("/_admin/metrics")).succeedsWithin(Duration.ofMinutes(1));
+      assertThat(blockedCount).hasValueLessThan(pageRequests.size() / 2);
+    } finally {
+      outageEnd.complete(null);
+    }
   }
 }
