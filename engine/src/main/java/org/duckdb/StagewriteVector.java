@@ -1,6 +1,5 @@
 package org.duckdb;
 
-import dev.stagewrite.engine.NativeMemory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.sql.SQLException;
@@ -62,23 +61,15 @@ public final class StagewriteVector {
     mask.put(row >>> 3, (byte) (mask.get(row >>> 3) & ~(1 << (row & 7))));
   }
 
-  public int getStringLength(int row) {
-    return data.getInt(STRING_BYTES * row);
-  }
-
-  /** Copies a string to the start of {@code target}. */
-  public void copyString(int row, byte[] target) {
-    int length = getStringLength(row);
-    if (length > INLINE_STRING_BYTES) {
-      NativeMemory.copyToArray(data.getLong(STRING_BYTES * row + Long.BYTES), target, 0, length);
-    } else {
-      data.get(STRING_BYTES * row + Integer.BYTES, target, 0, length);
-    }
-  }
-
   public byte[] getString(int row) {
-    byte[] bytes = new byte[getStringLength(row)];
-    copyString(row, bytes);
+    int length = data.getInt(STRING_BYTES * row);
+    if (length > INLINE_STRING_BYTES) {
+      return DuckDBBindings.duckdb_vector_get_string(data, row);
+    }
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = data.get(STRING_BYTES * row + Integer.BYTES + index);
+    }
     return bytes;
   }
 

@@ -3,7 +3,6 @@ package dev.stagewrite.engine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.fraction.FractionFunction;
-import dev.stagewrite.engine.json.JsonFieldFunction;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -90,7 +89,6 @@ public final class Engine implements AutoCloseable {
             settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
       FractionFunction.registerFunctions(connection);
-      JsonFieldFunction.registerFunctions(connection);
       // The calendar would otherwise follow the machine's locale. DuckDB drops the minutes of
       // UTC+05:30, but not those of GMT+05:30.
       execute(

@@ -3,9 +3,7 @@ package dev.stagewrite.engine;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
-import java.nio.ByteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +14,6 @@ import org.jspecify.annotations.Nullable;
  * the JDBC driver does not catch that exception.
  */
 public final class NativeMemory implements AutoCloseable {
-  /** Up to this size, a loop is faster than the checks and the call of a bulk copy. */
-  private static final int MAXIMUM_WORD_COPY_BYTES = 96;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final MethodHandle REALLOCATE_MEMORY;
   private static final MethodHandle COPY_MEMORY;
   private static final MethodHandle GET_LONG;
@@ -66,15 +59,7 @@ public final class NativeMemory implements AutoCloseable {
   /** Copies {@code length} bytes of a string that DuckDB stores outside its vector. */
   public static void copyToArray(long source, byte[] target, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, target.length);
-    if (length < Long.BYTES || length > MAXIMUM_WORD_COPY_BYTES) {
-      copyMemory(null, source, target, BYTE_ARRAY_OFFSET + offset, length);
-      return;
-    }
-    int last = length - Long.BYTES;
-    for (int position = 0; position < last; position += Long.BYTES) {
-      LONGS.set(target, offset + position, readWord(source + position));
-    }
-    LONGS.set(target, offset + last, readWord(source + last));
+    copyMemory(null, source, target, BYTE_ARRAY_OFFSET + offset, length);
   }
 
   /**

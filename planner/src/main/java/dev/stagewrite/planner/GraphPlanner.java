@@ -16,7 +16,6 @@ import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.StageSource;
 import dev.stagewrite.plan.TableSink;
 import dev.stagewrite.sql.analysis.BoundQuery;
-import dev.stagewrite.sql.guard.JsonFieldRewriter;
 import dev.stagewrite.sql.guard.LateralValues;
 import dev.stagewrite.sql.order.AggregateOrderGuard;
 import dev.stagewrite.sql.order.RowOrderAnalysis;
@@ -122,16 +121,8 @@ final class GraphPlanner {
         graph.stages().stream()
             .map(
                 stage -> stage.mapSql(sql -> AggregateOrderGuard.rewriteSql(context.engine(), sql)))
-            .map(this::rewriteJsonFields)
             .toList(),
         graph.batches());
-  }
-
-  /** Other SQL may be the user's own, whose items take their names from their text. */
-  private StagePlan rewriteJsonFields(StagePlan stage) {
-    return stage.kind() == StageKind.OPERATORS && !context.statement().hasCollation()
-        ? stage.mapSql(sql -> JsonFieldRewriter.rewriteSql(context.engine(), sql))
-        : stage;
   }
 
   private PlannedGraph chooseGraph(FileLayout tableLayout, UnaryOperator<Relation> rewriter) {

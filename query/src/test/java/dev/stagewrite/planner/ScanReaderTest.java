@@ -7,7 +7,6 @@ import dev.stagewrite.executor.Batch;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.ScanReader;
 import dev.stagewrite.plan.JobStages;
-import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -106,20 +105,5 @@ class ScanReaderTest {
         }
       }
     }
-  }
-
-  @Test
-  void jsonFieldsAreTriedWithoutDuckDbsParser() {
-    fixture.addInput(
-        "payloads",
-        "SELECT json_object('n', if(range % 9 = 0, NULL, range), 'unit', 'kg' || range % 3)::VARCHAR AS p FROM range(5000)",
-        2);
-    QueryPlan plan =
-        fixture.runAndCompare(
-            fixture.createRequest(
-                "SELECT p ->> 'unit' AS unit, max((p ->> '$.n')::INTEGER) AS n FROM payloads WHERE (p ->> '$.n')::INTEGER > 7 GROUP BY 1"),
-            1);
-    assertThat(plan.stages().get(0).sql())
-        .contains("stagewrite_json_text", "stagewrite_json_integer");
   }
 }
