@@ -29,19 +29,27 @@ public final class CteInliningGuard {
    */
   public static Set<String> enableSafeOptimizers(
       Engine engine, String sql, Set<String> optimizers) {
-    Set<String> withoutInlining = Optimizers.excludeNames(optimizers, Set.of("cte_inlining"));
-    List<String> original = listOperators(engine, sql, withoutInlining);
-    boolean isSafe =
-        original.stream().noneMatch(name -> name.contains("CTE"))
-            || !hasCopies(original, listOperators(engine, sql, optimizers));
-    Set<String> safeOptimizers = isSafe ? optimizers : withoutInlining;
-    engine.enableOnlyOptimizers(safeOptimizers);
-    return safeOptimizers;
+    return choosePlan(engine, sql, optimizers).optimizers();
   }
 
-  private static List<String> listOperators(Engine engine, String sql, Set<String> optimizers) {
+  /** The optimizers that are safe for a query, and its plan under them. */
+  record SafePlan(Set<String> optimizers, PhysicalPlan plan) {}
+
+  /** As {@link #enableSafeOptimizers}, but also returns the plan. */
+  static SafePlan choosePlan(Engine engine, String sql, Set<String> optimizers) {
+    Set<String> withoutInlining = Optimizers.excludeNames(optimizers, Set.of("cte_inlining"));
+    engine.enableOnlyOptimizers(withoutInlining);
+    PhysicalPlan original = new PhysicalPlan(engine, sql);
     engine.enableOnlyOptimizers(optimizers);
-    return new PhysicalPlan(engine, sql).getOperatorNames();
+    if (original.getOperatorNames().stream().noneMatch(name -> name.contains("CTE"))) {
+      return new SafePlan(optimizers, original);
+    }
+    PhysicalPlan inlined = new PhysicalPlan(engine, sql);
+    if (!hasCopies(original.getOperatorNames(), inlined.getOperatorNames())) {
+      return new SafePlan(optimizers, inlined);
+    }
+    engine.enableOnlyOptimizers(withoutInlining);
+    return new SafePlan(withoutInlining, original);
   }
 
   private static boolean hasCopies(List<String> original, List<String> inlined) {

@@ -15,10 +15,10 @@ public record PhysicalSettings(Set<String> optimizers, long nestedLoopThreshold)
    */
   public static PhysicalSettings chooseSettings(Engine engine, String sql, Set<String> optimizers) {
     engine.setNestedLoopThreshold(0);
-    Set<String> safeOptimizers = CteInliningGuard.enableSafeOptimizers(engine, sql, optimizers);
+    CteInliningGuard.SafePlan safe = CteInliningGuard.choosePlan(engine, sql, optimizers);
     return new PhysicalSettings(
-        safeOptimizers,
-        new PhysicalPlan(engine, sql).getFaultyJoinCount() > 0
+        safe.optimizers(),
+        safe.plan().getFaultyJoinCount() > 0
             ? Long.MAX_VALUE
             : Engine.DEFAULT_NESTED_LOOP_THRESHOLD);
   }
