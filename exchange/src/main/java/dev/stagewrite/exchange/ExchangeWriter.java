@@ -2,10 +2,10 @@ package dev.stagewrite.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.MemoryBudget;
-import dev.stagewrite.engine.ResultStream;
 import dev.stagewrite.engine.ScratchSpace;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.exchange.block.BlockWriter;
@@ -105,7 +105,10 @@ public final class ExchangeWriter implements AutoCloseable {
     return formatConversion(sink, sql, Set.of());
   }
 
-  private static String formatConversion(ExchangeSink sink, String sql, Set<Integer> enumIndexes) {
+  /**
+   * Returns that query, in which the ENUM columns at {@code enumIndexes} need not become strings.
+   */
+  public static String formatConversion(ExchangeSink sink, String sql, Set<Integer> enumIndexes) {
     StringJoiner columns = new StringJoiner(", ");
     for (int index = 0; index < sink.columns().size(); index++) {
       ExchangeColumn column = sink.columns().get(index);
@@ -183,7 +186,7 @@ public final class ExchangeWriter implements AutoCloseable {
    * Runs {@code query} and encodes the rows that pass {@code keyFilter}, after those of earlier
    * calls.
    */
-  public void writeRows(ResultStream query, RowType rowType, @Nullable KeyFilter keyFilter) {
+  public void writeRows(ChunkSource query, RowType rowType, @Nullable KeyFilter keyFilter) {
     if (blocks == null) {
       blocks =
           new BlockWriter(rowType, window.countPartitions(), bufferBytes, isOrdered, spool::addRun);

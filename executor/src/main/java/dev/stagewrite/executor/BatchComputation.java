@@ -165,7 +165,8 @@ final class BatchComputation implements AutoCloseable {
     sink.prepareSources(sources);
     List<BatchSource> orderedSources = new ArrayList<>(sources);
     // A stage of one batch does not recover the time that compiling the scan function takes.
-    DirectRows directRows = passCount == 1 ? findDirectRows(sources) : null;
+    DirectRows directRows =
+        passCount == 1 && sink.acceptsDirectRows() ? findDirectRows(sources) : null;
     scanReader = directRows == null ? ScanReader.DUCKDB : ScanReader.DIRECT;
     selectSources(sources, SplitScan.class)
         .filter(scan -> !task.isOnlyBatch() && directRows == null)

@@ -12,6 +12,11 @@ interface BatchSink extends AutoCloseable {
   /** Is called once, before any view of the batch's sources exists. */
   default void prepareSources(List<BatchSource> sources) {}
 
+  /** Returns whether {@link #addRows} reads {@link BatchQuery#getDirectRows}. */
+  default boolean acceptsDirectRows() {
+    return false;
+  }
+
   /** Runs the stage's SQL for one pass, and encodes its rows. */
   void addRows(BatchQuery query, @Nullable KeyFilter keyFilter);
 

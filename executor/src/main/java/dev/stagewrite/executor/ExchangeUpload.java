@@ -1,5 +1,6 @@
 package dev.stagewrite.executor;
 
+import static dev.stagewrite.engine.StringLayout.MAXIMUM_INLINE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
@@ -12,10 +13,11 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.engine.ResultStream;
+import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.exchange.ExchangeFile;
 import dev.stagewrite.exchange.ExchangeOutput;
 import dev.stagewrite.exchange.ExchangeWriter;
+import dev.stagewrite.exchange.HashedChunks;
 import dev.stagewrite.exchange.LocationHint;
 import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.exchange.block.RowType;
@@ -59,12 +61,29 @@ final class ExchangeUpload implements BatchSink {
   }
 
   @Override
+  public boolean acceptsDirectRows() {
+    return !isUnreduced && HashedChunks.supportsSink(sink);
+  }
+
+  @Override
   public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
     StagePlan stage = task.getStage();
     String sql = isUnreduced ? requireNonNull(stage.hints().unreducedSql()) : stage.sql();
     RowType rowType = query.getEngine().getRowType(sink);
-    ResultStream rows =
-        query.prepareQuery(ExchangeWriter.formatQuery(sink, sql, query.findEnumColumns(sql)));
+    DirectRows directRows = query.getDirectRows();
+    ChunkSource rows;
+    if (HashedChunks.supportsSink(sink)) {
+      rows =
+          HashedChunks.addHashes(
+              query.getEngine().getEngine(),
+              sink,
+              directRows == null
+                  ? query.prepareQuery(
+                      ExchangeWriter.formatConversion(sink, sql, query.findEnumColumns(sql)))
+                  : directRows.openReader(query));
+    } else {
+      rows = query.prepareQuery(ExchangeWriter.formatQuery(sink, sql, query.findEnumColumns(sql)));
+    }
     writer.loadRanges(query.getEngine().getEngine());
     writer.writeRows(rows, rowType, keyFilter);
   }

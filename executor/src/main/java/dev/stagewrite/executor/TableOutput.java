@@ -72,6 +72,11 @@ final class TableOutput implements BatchSink {
   }
 
   @Override
+  public boolean acceptsDirectRows() {
+    return true;
+  }
+
+  @Override
   public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
     if (!waitingFiles.isEmpty()) {
       startUpload();

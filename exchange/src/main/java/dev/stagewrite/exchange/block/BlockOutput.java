@@ -25,6 +25,10 @@ public final class BlockOutput {
   private byte[] bytes = new byte[PADDING_BYTES];
   private int size;
 
+  // The frame of the numbers that were measured last.
+  private long measuredMinimum;
+  private int measuredWidth;
+
   public byte[] getBytes() {
     return bytes;
   }
@@ -84,15 +88,12 @@ public final class BlockOutput {
       for (int index = 0; index < count - 1; index++) {
         values[index] = values[index + 1] - values[index];
       }
+    } else {
+      measureValues(values, count);
     }
     int packedCount = isDelta ? count - 1 : count;
-    long minimum = values[0];
-    long maximum = minimum;
-    for (int index = 0; index < packedCount; index++) {
-      minimum = Math.min(minimum, values[index]);
-      maximum = Math.max(maximum, values[index]);
-    }
-    int bitWidth = computeBitWidth(maximum - minimum);
+    long minimum = measuredMinimum;
+    int bitWidth = measuredWidth;
     reserveBytes(0)[size++] = (byte) (isDelta ? bitWidth | DELTA_FLAG : bitWidth);
     writeSignedVarint(minimum);
     if (isDelta) {
@@ -110,21 +111,45 @@ public final class BlockOutput {
   }
 
   /** The distance of the first value from the last is a lower bound of the values' range. */
-  private static boolean prefersDifferences(long[] values, int count) {
+  private boolean prefersDifferences(long[] values, int count) {
     int bitWidth = computeBitWidth(Math.abs(values[count - 1] - values[0]));
-    return computeDifferenceWidth(values, SAMPLE_COUNT) < bitWidth
-        && computeDifferenceWidth(values, count) < bitWidth;
+    return measureDifferences(values, SAMPLE_COUNT, bitWidth)
+        && measureDifferences(values, count, bitWidth);
   }
 
-  private static int computeDifferenceWidth(long[] values, int count) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int index = 1; index < count; index++) {
+  /** Returns false as soon as the differences need {@code widthLimit} bits. */
+  private boolean measureDifferences(long[] values, int count, int widthLimit) {
+    long minimum = values[1] - values[0];
+    long maximum = minimum;
+    for (int index = 2; index < count; index++) {
       long difference = values[index] - values[index - 1];
-      minimum = Math.min(minimum, difference);
-      maximum = Math.max(maximum, difference);
+      if (difference < minimum || difference > maximum) {
+        minimum = Math.min(minimum, difference);
+        maximum = Math.max(maximum, difference);
+        if (computeBitWidth(maximum - minimum) >= widthLimit) {
+          return false;
+        }
+      }
     }
-    return computeBitWidth(maximum - minimum);
+    measuredMinimum = minimum;
+    measuredWidth = computeBitWidth(maximum - minimum);
+    return measuredWidth < widthLimit;
+  }
+
+  /** Compares pairs, which halves the chains of dependent instructions. */
+  private void measureValues(long[] values, int count) {
+    long minimum = values[count - 1];
+    long maximum = minimum;
+    long otherMinimum = minimum;
+    long otherMaximum = minimum;
+    for (int index = 0; index < count - 1; index += 2) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
+      otherMinimum = Math.min(otherMinimum, values[index + 1]);
+      otherMaximum = Math.max(otherMaximum, values[index + 1]);
+    }
+    measuredMinimum = Math.min(minimum, otherMinimum);
+    measuredWidth = computeBitWidth(Math.max(maximum, otherMaximum) - measuredMinimum);
   }
 
   private void packBits(long[] values, int count, long minimum, int bitWidth) {

@@ -1,13 +1,14 @@
 package dev.stagewrite.exchange.block;
 
+import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.engine.NativeFunction;
-import dev.stagewrite.engine.ResultStream;
 import dev.stagewrite.engine.RowSlices;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class BlockWriter implements AutoCloseable {
   private static final int MINIMUM_PARTITION_ROW_COUNT = 512;
 
   private static final int GROUP_COUNT = 256;
+  private static final int[] ALL_ROWS = IntStream.range(0, MAXIMUM_BLOCK_ROW_COUNT).toArray();
 
   private final RowType rowType;
   private final List<ColumnBuffer> columns;
@@ -49,11 +51,10 @@ public final class BlockWriter implements AutoCloseable {
   private final BlockOutput columnOutput = new BlockOutput();
   private final int[] selectedRows = new int[MAXIMUM_BLOCK_ROW_COUNT];
   private final long[] keyHashes = new long[MAXIMUM_BLOCK_ROW_COUNT];
-  private int[] partitions = new int[0];
-  private int[] sortedRows = new int[0];
+  private final PartitionOrder order;
   private final int[] selectedPartitions = new int[MAXIMUM_BLOCK_ROW_COUNT];
   private final int[] groupedRows = new int[MAXIMUM_BLOCK_ROW_COUNT];
-  private final int[] groupOffsets = new int[GROUP_COUNT + 1];
+  private final int[] groupOffsets = new int[GROUP_COUNT];
   private final int groupShift;
   private final long[] rowHashes = new long[MAXIMUM_BLOCK_ROW_COUNT];
   private KeyReader keyReader = KeyReader.HASHES;
@@ -103,6 +104,7 @@ public final class BlockWriter implements AutoCloseable {
     this.bufferLimitBytes = bufferLimitBytes;
     this.isDigestOrdered = isDigestOrdered;
     this.consumer = consumer;
+    this.order = new PartitionOrder(partitionCount);
     this.groupShift =
         Integer.SIZE - Integer.numberOfLeadingZeros((partitionCount - 1) / GROUP_COUNT);
   }
@@ -122,7 +124,7 @@ public final class BlockWriter implements AutoCloseable {
    * Runs {@code query}, and passes the rows whose hash is in {@code keyFilter} to the consumer. The
    * query may return a column of strings as an ENUM.
    */
-  public void writeRows(ResultStream query, @Nullable KeyFilter keyFilter) {
+  public void writeRows(ChunkSource query, @Nullable KeyFilter keyFilter) {
     hasCheckedVectors = false;
     query.readChunks((vectors, size) -> appendChunk(vectors, size, keyFilter));
     flushRun();
@@ -147,9 +149,14 @@ public final class BlockWriter implements AutoCloseable {
       keyReader.readPositions(vectors.apply(columns.size()), size, keyHashes);
     }
     int selectedCount = 0;
-    for (int row = 0; row < size; row++) {
-      selectedRows[selectedCount] = row;
-      selectedCount += keyFilter == null ? 1 : keyFilter.countMatches(keyHashes[row]);
+    if (keyFilter == null) {
+      System.arraycopy(ALL_ROWS, 0, selectedRows, 0, size);
+      selectedCount = size;
+    } else {
+      for (int row = 0; row < size; row++) {
+        selectedRows[selectedCount] = row;
+        selectedCount += keyFilter.countMatches(keyHashes[row]);
+      }
     }
     if (selectedCount == 0) {
       return;
@@ -220,7 +227,7 @@ public final class BlockWriter implements AutoCloseable {
       return;
     }
 
-    int[] rowCounts = sortRows();
+    int[] rowCounts = order.sortRows();
     int[] offsets = new int[partitionCount + 1];
     output.setSize(0);
     long sizeBytes = columns.stream().mapToLong(ColumnBuffer::getSizeBytes).sum();
@@ -245,42 +252,48 @@ public final class BlockWriter implements AutoCloseable {
    * partition then reads whole cache lines of the buffers.
    */
   private void sortSelectedRows(int count) {
-    Arrays.fill(groupOffsets, 0);
+    int[] offsets = groupOffsets;
+    int[] rows = selectedRows;
+    int[] rowPartitions = selectedPartitions;
+    int[] indexes = groupedRows;
+    long[] hashes = keyHashes;
+    long factor = partitionCount;
+    int shift = groupShift;
+    Arrays.fill(offsets, 0);
     for (int index = 0; index < count; index++) {
-      int partition = (int) (((keyHashes[selectedRows[index]] >>> 32) * partitionCount) >>> 32);
-      selectedPartitions[index] = partition;
-      groupOffsets[(partition >>> groupShift) + 1]++;
+      int partition = (int) (((hashes[rows[index]] >>> 32) * factor) >>> 32);
+      rowPartitions[index] = partition;
+      offsets[(partition >>> shift) & (GROUP_COUNT - 1)]++;
     }
-    for (int group = 1; group < GROUP_COUNT; group++) {
-      groupOffsets[group] += groupOffsets[group - 1];
+    for (int group = 0, start = 0; group < GROUP_COUNT; group++) {
+      int length = offsets[group];
+      if (shift == 0 && length > 0) {
+        order.addRange(group, length);
+      }
+      offsets[group] = start;
+      start += length;
     }
-    partitions = ColumnBuffer.ensureCapacity(partitions, bufferedCount + count);
     for (int index = 0; index < count; index++) {
-      int position = groupOffsets[selectedPartitions[index] >>> groupShift]++;
-      groupedRows[position] = selectedRows[index];
-      partitions[bufferedCount + position] = selectedPartitions[index];
-      rowHashes[position] =
-          isDigestOrdered ? ColumnBuffer.combineHash(0, rowCount + bufferedCount + index) : 0;
+      indexes[offsets[(rowPartitions[index] >>> shift) & (GROUP_COUNT - 1)]++] = index;
     }
-  }
-
-  /**
-   * Fills {@link #sortedRows} by a stable counting sort, and returns each partition's row count.
-   */
-  private int[] sortRows() {
-    int[] rowCounts = new int[partitionCount];
-    for (int row = 0; row < bufferedCount; row++) {
-      rowCounts[partitions[row]]++;
+    if (shift > 0) {
+      order.addRows(rowPartitions, indexes, count);
     }
-    int[] positions = new int[partitionCount];
-    for (int partition = 1; partition < partitionCount; partition++) {
-      positions[partition] = positions[partition - 1] + rowCounts[partition - 1];
+    long[] seeds = rowHashes;
+    long firstNumber = rowCount + bufferedCount;
+    if (isDigestOrdered) {
+      for (int position = 0; position < count; position++) {
+        seeds[position] = ColumnBuffer.combineHash(0, firstNumber + indexes[position]);
+      }
+    } else {
+      Arrays.fill(seeds, 0, count, 0);
     }
-    sortedRows = ColumnBuffer.ensureCapacity(sortedRows, bufferedCount);
-    for (int row = 0; row < bufferedCount; row++) {
-      sortedRows[positions[partitions[row]]++] = row;
+    // The rows ascend, so the last equals its index only if all do.
+    if (rows[count - 1] != count - 1) {
+      for (int position = 0; position < count; position++) {
+        indexes[position] = rows[indexes[position]];
+      }
     }
-    return rowCounts;
   }
 
   private void encodeBlock(int start, int count) {
@@ -289,7 +302,7 @@ public final class BlockWriter implements AutoCloseable {
     output.setSize(headerOffset + HEADER_BYTES);
     for (ColumnBuffer column : columns) {
       columnOutput.setSize(0);
-      column.encodeRows(sortedRows, start, count, columnOutput, context);
+      column.encodeRows(order.getSortedRows(), start, count, columnOutput, context);
       output.writeVarint(columnOutput.getSize());
       output.writeBytes(columnOutput.getBytes(), 0, columnOutput.getSize());
     }
