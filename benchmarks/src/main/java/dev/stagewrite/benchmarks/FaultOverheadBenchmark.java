@@ -19,8 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,6 +43,8 @@ import picocli.CommandLine.Option;
     })
 public final class FaultOverheadBenchmark implements Callable<Integer> {
   private static final String SQL = "SELECT id FROM events WHERE sha256(md5(id::VARCHAR)) < '01'";
+  private static final String EXCHANGE_SQL =
+      "SELECT id FROM (SELECT min(id) AS id, max(md5(id::VARCHAR)) AS digest FROM events GROUP BY hash(id) >> 24) WHERE sha256(digest) < '01'";
   private static final int STORE_COUNT = 3;
 
   /** What happens during a run. */
@@ -52,6 +57,11 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
      * at once.
      */
     KILLED_WORKER,
+    /**
+     * A quarter of the workers leave one by one during the job, by SIGTERM and SIGKILL in turn.
+     * Each starts again once it has exited.
+     */
+    PREEMPTION,
     /** The active coordinator is killed when a third of the batches are staged. */
     KILLED_COORDINATOR,
     /** One store node is killed when a third of the batches are staged. */
@@ -71,6 +81,11 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
 
   @Option(names = "--rows", description = "Rows in each batch; the default takes about 0.2 s.")
   private int rowsPerBatch = 300_000;
+
+  @Option(
+      names = "--exchange",
+      description = "Run an aggregate with a large exchange, of at most 500 batches.")
+  private boolean hasExchange;
 
   @Option(names = "--runs", description = "Timed runs with each fault.")
   private int runCount = 3;
@@ -120,7 +135,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
 
   private double timeJob(SyntheticCluster cluster, Fault fault) throws IOException, SQLException {
     LocalCluster nodes = cluster.getCluster();
-    QueryRequest request = cluster.createRequest("result", SQL);
+    QueryRequest request = cluster.createRequest("result", hasExchange ? EXCHANGE_SQL : SQL);
     // The loop ends with its standard input, and always leaves the worker running.
     Process throttle =
         fault != Fault.SLOW_WORKER
@@ -133,6 +148,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
                 .start();
     long previousAttemptCount = countAttemptsOfFirstWorker(nodes);
     AtomicBoolean isInjected = new AtomicBoolean();
+    List<CompletableFuture<?>> restarts = new ArrayList<>();
     long startNanos = System.nanoTime();
     double wallSeconds;
     try {
@@ -145,6 +161,12 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
                     if (progress.stagedBatchCount() > batchCount / 3
                         && !isInjected.getAndSet(true)) {
                       killNodes(cluster, fault);
+                    }
+                    if (fault == Fault.PREEMPTION
+                        && restarts.size() < workerCount / 4
+                        && computeDoneFraction(progress) * (workerCount / 4 + 1)
+                            > restarts.size() + 1) {
+                      restarts.add(preemptWorker(nodes, restarts.size()));
                     }
                   });
       wallSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -161,9 +183,39 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
         throttle.onExit().join();
       }
     }
+    restarts.forEach(CompletableFuture::join);
     nodes.startMissingNodes();
     cluster.checkResult(request);
     return wallSeconds;
+  }
+
+  private static double computeDoneFraction(JobProgress progress) {
+    return progress.stages().stream()
+        .mapToDouble(
+            stage ->
+                (double) stage.stagedBatchCount()
+                    / Math.max(1, Objects.requireNonNullElse(stage.batchCount(), 1)))
+        .average()
+        .orElse(0);
+  }
+
+  private static CompletableFuture<?> preemptWorker(LocalCluster nodes, int workerIndex) {
+    Node worker = nodes.getNodes("worker").get(workerIndex);
+    ProcessHandle process = worker.findProcess().orElseThrow();
+    if (workerIndex % 2 == 0) {
+      process.destroy();
+    } else {
+      process.destroyForcibly();
+    }
+    return process.onExit().thenRun(() -> launchNodes(nodes, worker::equals));
+  }
+
+  private static synchronized void launchNodes(LocalCluster nodes, Predicate<Node> isSelected) {
+    try {
+      nodes.launchMissingNodes(isSelected);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static long countAttemptsOfFirstWorker(LocalCluster nodes) {
@@ -189,11 +241,7 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
     long killedAtNanos = System.nanoTime();
     processes.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
-    try {
-      nodes.launchMissingNodes(node -> node.role().equals("worker"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    launchNodes(nodes, node -> node.role().equals("worker"));
     if (killsCoordinator) {
       do {
         Sleeper.SYSTEM.sleep(Duration.ofMillis(20));
