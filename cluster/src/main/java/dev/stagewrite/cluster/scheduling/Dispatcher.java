@@ -18,12 +18,18 @@ final class Dispatcher {
   /** A prefetched batch moves to a slow worker only after it has waited this long. */
   private static final long SLOW_TARGET_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /**
+   * With more jobs than slots, the others wait here. A worker would fetch the inputs of all, and
+   * run them in the order of arrival, whatever time their jobs have had.
+   */
+  private static final int QUEUED_BATCHES_PER_SLOT = 2;
+
   private static final Comparator<JobSchedule> JOB_ORDER =
       Comparator.<JobSchedule>comparingInt(job -> job.priority)
           .reversed()
           .thenComparingDouble(
-              job ->
-                  (double) job.share.pendingCount / (double) Math.max(1, job.share.pendingLimit));
+              job -> (double) job.share.pendingCount / (double) Math.max(1, job.share.pendingLimit))
+          .thenComparingDouble(job -> -job.share.creditNanos);
 
   private static final Comparator<WorkerSession> WORKER_ORDER =
       Comparator.<WorkerSession>comparingInt(worker -> worker.faultCount)
@@ -82,7 +88,11 @@ final class Dispatcher {
           jobs.stream().filter(job -> job.share.isBelowShare()).sorted(JOB_ORDER).toList()) {
         assignInRounds(
             workers.stream().sorted(WORKER_ORDER).toList(),
-            worker -> job.share.isBelowShare() && assignBatch(job, worker, nowNanos));
+            worker ->
+                job.share.isBelowShare()
+                    && (job.share.slotCount >= 1
+                        || worker.countWaiting() < QUEUED_BATCHES_PER_SLOT * worker.slotCount)
+                    && assignBatch(job, worker, nowNanos));
       }
       assignInRounds(
           order, worker -> worker.hasPrefetchCapacity() && assignNextBatch(worker, nowNanos));

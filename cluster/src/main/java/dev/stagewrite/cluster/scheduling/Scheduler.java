@@ -223,6 +223,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     lossMonitor.runTick(nowNanos, elapsedNanos);
     if (!dispatcher.jobs.isEmpty()) {
       dispatcher.jobs.forEach(JobSchedule::adjustWindow);
+      dispatcher.jobs.forEach(job -> job.share.updateCredit(elapsedNanos));
       dispatchAll();
       preemptor.preemptForStarvedJobs(nowNanos, elapsedNanos);
       dispatcher.jobs.forEach(job -> speculator.duplicateStragglers(job, nowNanos));

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The slots that one job uses, and those that {@link SlotAllocator} grants to it. */
 final class SlotShare {
+  /** Bounds the wait of a job that has used idle slots, to that for one long batch. */
+  private static final double CREDIT_LIMIT_NANOS = 10e9;
+
   /** The job's deliveries that have yet to release a slot. */
   int pendingCount;
 
@@ -28,6 +31,12 @@ final class SlotShare {
 
   long peakDemandAtNanos;
 
+  /**
+   * The slot time that the job was granted, minus what it has used. It orders the jobs whose share
+   * is too small to be set through their pending deliveries.
+   */
+  double creditNanos;
+
   /** How long the job has continuously had less than its share. */
   long starvedNanos;
 
@@ -41,6 +50,12 @@ final class SlotShare {
 
   /** The scheduled job that last preempted it. */
   @Nullable JobSchedule preemptedBy;
+
+  void updateCredit(long elapsedNanos) {
+    double credit = creditNanos + (slotCount - computingCount) * (double) elapsedNanos;
+    creditNanos =
+        isContended ? Math.max(-CREDIT_LIMIT_NANOS, Math.min(CREDIT_LIMIT_NANOS, credit)) : 0;
+  }
 
   boolean isBelowLimit() {
     return !isContended || pendingCount < pendingLimit;

@@ -37,6 +37,28 @@ class SharingTest extends SchedulerFixture {
   }
 
   @Test
+  void dividesTimeEquallyBetweenMoreJobsThanSlots() {
+    FakeWorker worker = new FakeWorker(1);
+    for (int index = 0; index < 20; index++) {
+      addJob((index % 2 == 0 ? "short" : "long") + index, 10_000, 0, InjectedFaults.NONE);
+    }
+    long shortMillis = 0;
+    long totalMillis = 0;
+
+    while (totalMillis < 60_000) {
+      assertThat(worker.held).hasSizeLessThanOrEqualTo(3);
+      boolean isShort = listJobIds(worker).get(0).startsWith("short");
+      long batchMillis = isShort ? 20 : 400;
+      advanceClock(batchMillis);
+      worker.stageOldest(batchMillis);
+      shortMillis += isShort ? batchMillis : 0;
+      totalMillis += batchMillis;
+    }
+
+    assertThat((double) shortMillis / (double) totalMillis).isBetween(0.4, 0.6);
+  }
+
+  @Test
   void preemptsDownToTheFairShareAfterTenSeconds() {
     FakeWorker worker = new FakeWorker(4);
     addJob("endless", 100, 0, InjectedFaults.NONE);
