@@ -84,7 +84,8 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
 
   @Option(
       names = "--exchange",
-      description = "Run an aggregate with a large exchange, of at most 500 batches.")
+      description =
+          "Run an aggregate with a large exchange, in default batches of at most 500 files.")
   private boolean hasExchange;
 
   @Option(names = "--runs", description = "Timed runs with each fault.")
@@ -135,7 +136,10 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
 
   private double timeJob(SyntheticCluster cluster, Fault fault) throws IOException, SQLException {
     LocalCluster nodes = cluster.getCluster();
-    QueryRequest request = cluster.createRequest("result", hasExchange ? EXCHANGE_SQL : SQL);
+    QueryRequest request =
+        hasExchange
+            ? cluster.createRequest("result", EXCHANGE_SQL).withBatchSizeBytes(null)
+            : cluster.createRequest("result", SQL);
     // The loop ends with its standard input, and always leaves the worker running.
     Process throttle =
         fault != Fault.SLOW_WORKER
