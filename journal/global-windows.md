@@ -30,3 +30,5 @@ rows of one tie.
 
 Ranges cost four times the CPU, so the planner uses them only above an estimated 20 million rows or the size limit of one batch.
 That cost was not profiled.
+
+The `ASOF` join was most of that cost. [Hot keys](hot-keys.md) replaced this rewrite.

@@ -5,6 +5,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.input.InputFile;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,7 +91,8 @@ public final class BatchTiling {
 
   /**
    * Checks the ranges of a stage's SPLIT and PARTITIONED exchanges. Batches that divide the probe
-   * rows of one partition may share a range of the build side.
+   * rows of one partition may share a range of the build side. A {@link HotKeyRole} leaves some
+   * parts to other stages.
    */
   public static void checkExchanges(
       StagePlan stage,
@@ -119,8 +121,14 @@ public final class BatchTiling {
       }
     }
     rangesBySource.forEach(
-        (source, ranges) ->
-            checkRanges(ExchangeRange.ofAll(getProducerCount.applyAsInt(source)), ranges));
+        (source, ranges) -> {
+          int producerCount = getProducerCount.applyAsInt(source);
+          List<ExchangeRange> tiles = new ArrayList<>(ranges);
+          Stream.ofNullable(stage.hotKeys())
+              .flatMap(role -> role.listOmittedParts(source.viewName()).stream())
+              .forEach(parts -> tiles.add(parts.withProducerCount(producerCount)));
+          checkRanges(ExchangeRange.ofAll(producerCount), tiles);
+        });
   }
 
   /** As {@link #checkExchanges}, for as many producers as the stored {@code batches} name. */

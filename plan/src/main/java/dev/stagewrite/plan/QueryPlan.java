@@ -79,13 +79,18 @@ public record QueryPlan(
     return stageIndex + 1 < stages.size() && stages.get(stageIndex + 1).kind() == StageKind.MERGE;
   }
 
-  /** Returns the stages that have {@code stageIndex} as a source, except for its merge stage. */
+  /**
+   * Returns the stages that have {@code stageIndex} as a source, except for its merge stage and
+   * those that read only its hot parts.
+   */
   public List<Integer> listConsumers(int stageIndex) {
     return IntStream.range(stageIndex + (hasMergeStage(stageIndex) ? 2 : 1), stages.size())
         .filter(
             index ->
                 stages.get(index).listExchanges().stream()
                     .anyMatch(source -> source.producerStage() == stageIndex))
+        .filter(
+            index -> !stages.get(index).servesHotKeys() || stages.get(stageIndex).servesHotKeys())
         .boxed()
         .toList();
   }

@@ -48,6 +48,7 @@ public final class StageChecker {
     checker.checkDistribution();
     checker.checkOrdering(exchangeBatches);
     checker.checkCoverage();
+    checker.checkHotKeys();
     checker.checkMerge(exchangeBatches);
   }
 
@@ -88,11 +89,14 @@ public final class StageChecker {
       }
     }
     requireValid(
-        stage.listExchanges(ReadMode.PARTITIONED).stream()
-                .map(source -> requireNonNull(partitionedSinks.get(source.viewName())).keyPeriod())
-                .distinct()
-                .count()
-            <= 1,
+        listPartitionedGroups().stream()
+            .allMatch(
+                views ->
+                    views.stream()
+                            .map(view -> requireNonNull(partitionedSinks.get(view)).keyPeriod())
+                            .distinct()
+                            .count()
+                        <= 1),
         "distribution",
         "reads partitions of exchanges whose keyPeriod differs");
     for (JoinOption option : stage.hints().joinOptions()) {
@@ -174,6 +178,44 @@ public final class StageChecker {
       }
       requireValid(
           isValid, "ordering", "has a merge batch that is out of order, or divides a partition");
+    }
+  }
+
+  private List<List<String>> listPartitionedGroups() {
+    HotKeyRole role = stage.hotKeys();
+    return role == null || role.groups().isEmpty()
+        ? List.of(
+            stage.listExchanges(ReadMode.PARTITIONED).stream()
+                .map(ExchangeSource::viewName)
+                .toList())
+        : role.groups().stream().map(HotKeyRole.SourceGroup::views).toList();
+  }
+
+  /** Every row of a consumer's exchanges belongs to either its cold or its hot parts. */
+  private void checkHotKeys() {
+    HotKeyRole role = stage.hotKeys();
+    if (role == null) {
+      return;
+    }
+    List<ExchangeSource> sources = stage.listExchanges(ReadMode.PARTITIONED);
+    requireValid(
+        listPartitionedGroups().stream()
+            .flatMap(List::stream)
+            .sorted()
+            .toList()
+            .equals(sources.stream().map(ExchangeSource::viewName).sorted().toList()),
+        "coverage",
+        "has groups=" + role.groups() + ", which do not list each PARTITIONED source once");
+    if (role.type() == HotKeyRole.Type.STEP || role.type() == HotKeyRole.Type.VARIANT) {
+      for (ExchangeSource source : sources) {
+        requireValid(
+            getProducer.apply(source.producerStage()).servesHotKeys()
+                || role.findGroup(source.viewName())
+                    .filter(group -> group.selection() != HotKeyRole.Selection.ALL)
+                    .isPresent(),
+            "coverage",
+            "reads both the hot and the cold parts of " + source.viewName());
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One query stage. Each of its batches runs {@code sql} over its share of the sources, and the
@@ -21,6 +22,7 @@ import java.util.function.UnaryOperator;
  * @param estimatedOutputBytes the stored size of what the stage writes
  * @param isOrderSensitive whether the result depends on the order of rows, so that a batch must run
  *     on one thread
+ * @param hotKeys the stage's part in a plan for hot keys, if it has one
  */
 public record StagePlan(
     StageKind kind,
@@ -32,7 +34,8 @@ public record StagePlan(
     long estimatedOutputBytes,
     Reproducibility reproducibility,
     boolean isOrderSensitive,
-    StageHints hints) {
+    StageHints hints,
+    @Nullable HotKeyRole hotKeys) {
 
   /** The most stored bytes of a WHOLE source. */
   public static final long WHOLE_SOURCE_LIMIT_BYTES = 8_000_000_000L;
@@ -41,6 +44,32 @@ public record StagePlan(
   @JsonCreator
   public StagePlan {
     kind = Objects.requireNonNullElse(kind, StageKind.CUSTOM);
+  }
+
+  /** Creates a stage that has no part in a plan for hot keys. */
+  public StagePlan(
+      StageKind kind,
+      String sql,
+      String description,
+      List<StageSource> sources,
+      StageSink sink,
+      long estimatedInputBytes,
+      long estimatedOutputBytes,
+      Reproducibility reproducibility,
+      boolean isOrderSensitive,
+      StageHints hints) {
+    this(
+        kind,
+        sql,
+        description,
+        sources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints,
+        null);
   }
 
   /** Creates a stage of the kind CUSTOM. */
@@ -93,6 +122,32 @@ public record StagePlan(
     return kind == StageKind.MERGE ? Optional.of(listExchanges().get(0)) : Optional.empty();
   }
 
+  /** Returns whether the stage has that part in a plan for hot keys. */
+  public boolean hasRole(HotKeyRole.Type type) {
+    return hotKeys != null && hotKeys.type() == type;
+  }
+
+  /** Returns whether the stage exists only for hot keys, so that it usually has no batches. */
+  public boolean servesHotKeys() {
+    return hotKeys != null && !hasRole(HotKeyRole.Type.CONSUMER);
+  }
+
+  /** Returns the same stage with another part in a plan for hot keys. */
+  public StagePlan withHotKeys(@Nullable HotKeyRole role) {
+    return new StagePlan(
+        kind,
+        sql,
+        description,
+        sources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints,
+        role);
+  }
+
   /** Returns the same stage with another sink. */
   public StagePlan withSink(StageSink otherSink) {
     return new StagePlan(
@@ -105,7 +160,8 @@ public record StagePlan(
         estimatedOutputBytes,
         reproducibility,
         isOrderSensitive,
-        hints);
+        hints,
+        hotKeys);
   }
 
   /**
@@ -125,7 +181,8 @@ public record StagePlan(
         estimatedOutputBytes,
         value,
         isOrderSensitive,
-        hints);
+        hints,
+        hotKeys);
   }
 
   /** Returns the same stage with other sources. */
@@ -140,10 +197,14 @@ public record StagePlan(
         estimatedOutputBytes,
         reproducibility,
         isOrderSensitive,
-        hints);
+        hints,
+        hotKeys);
   }
 
-  /** Returns the same stage with {@code mapper} applied to its SQL and to its unreduced SQL. */
+  /**
+   * Returns the same stage with {@code mapper} applied to its SQL and to its unreduced SQL. A
+   * consumer loses its role, since its variant would compute something else.
+   */
   public StagePlan mapSql(UnaryOperator<String> mapper) {
     String unreducedSql = hints.unreducedSql();
     return new StagePlan(
@@ -156,6 +217,7 @@ public record StagePlan(
         estimatedOutputBytes,
         reproducibility,
         isOrderSensitive,
-        hints.withUnreducedSql(unreducedSql == null ? null : mapper.apply(unreducedSql)));
+        hints.withUnreducedSql(unreducedSql == null ? null : mapper.apply(unreducedSql)),
+        servesHotKeys() ? hotKeys : null);
   }
 }

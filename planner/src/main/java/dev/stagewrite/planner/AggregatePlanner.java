@@ -46,11 +46,7 @@ final class AggregatePlanner {
       return grouped.get().addOperator(aggregate);
     }
     Optional<Subplan> reduced =
-        exchanges.isReductionUseful(input, keys)
-            ? split
-                .map(phases -> planPhases(phases, keys, input))
-                .or(() -> planDistinctCalls(aggregate, input))
-            : Optional.empty();
+        exchanges.isReductionUseful(input, keys) ? planReduced(aggregate, input) : Optional.empty();
     return reduced.orElseGet(
         () ->
             exchanges
@@ -59,6 +55,14 @@ final class AggregatePlanner {
                     keys,
                     "an aggregate without GROUP BY that needs all its rows, such as median() or list()")
                 .addOperator(aggregate));
+  }
+
+  /** Returns {@code aggregate} in phases; empty if a call needs all rows of its group. */
+  Optional<Subplan> planReduced(Aggregate aggregate, Subplan input) {
+    return SplitAggregate.splitCalls(factory, aggregate.calls())
+        .filter(unused -> aggregate.inputOrder().isEmpty())
+        .map(phases -> planPhases(phases, aggregate.keys(), input))
+        .or(() -> planDistinctCalls(aggregate, input));
   }
 
   private Subplan planPhases(SplitAggregate split, List<String> keys, Subplan input) {

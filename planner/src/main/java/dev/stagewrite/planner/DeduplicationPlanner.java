@@ -239,8 +239,19 @@ final class DeduplicationPlanner {
     source.producer().setRepeatedKeys(new RepeatedKeys(source.viewName(), window.keys(), salt));
   }
 
-  /** Only a row whose key is repeated can be outranked, so no other row is sorted. */
   private Operator filterExchangedByRank(Window window, Operator rows, boolean selectsOutranked) {
+    Operator result =
+        Project.keepColumns(
+            filterRepeatedByRank(window, rows, selectsOutranked), rows.listColumns());
+    context
+        .rankFilters()
+        .put(
+            result, new RankFilter((Window) window.mapInputs(unused -> rows), 1, selectsOutranked));
+    return result;
+  }
+
+  /** Only a row whose key is repeated can be outranked, so no other row is sorted. */
+  private Operator filterRepeatedByRank(Window window, Operator rows, boolean selectsOutranked) {
     if (!selectsOutranked) {
       return filterByRank(window, rows, false);
     }

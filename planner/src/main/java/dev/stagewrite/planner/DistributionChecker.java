@@ -2,10 +2,12 @@ package dev.stagewrite.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.plan.HotKeyRole.SourceGroup;
 import dev.stagewrite.plan.JoinOption;
 import dev.stagewrite.plan.PlanDefects;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.planner.Distribution.KeyPosition;
+import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.AggregateCall;
 import dev.stagewrite.sql.relation.Distinct;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -55,11 +58,44 @@ final class DistributionChecker {
   /** Whether the current operator belongs to a subquery of one batch's outer rows. */
   private boolean isInLocalSubquery;
 
-  private DistributionChecker() {}
+  /** The groups of each stage of a plan for hot keys. */
+  private final Function<Subplan, List<SourceGroup>> listGroups;
+
+  private DistributionChecker(Function<Subplan, List<SourceGroup>> listGroups) {
+    this.listGroups = listGroups;
+  }
+
+  /** Returns the operators of {@code stage} and its producers that see only some rows of a key. */
+  static Set<Operator> findPartials(Subplan stage) {
+    return Expressions.toIdentitySet(
+        new DistributionChecker(unused -> List.of()).deriveStage(stage).partials().stream());
+  }
+
+  /**
+   * Checks the plan for the hot keys of {@code stage}. Only the stage's own partials may remain.
+   */
+  static void checkVariant(Subplan stage, HotKeyPlanner.Variant variant) {
+    DistributionChecker original = new DistributionChecker(unused -> List.of());
+    original.deriveStage(stage);
+    DistributionChecker checker =
+        new DistributionChecker(
+            rows -> rows.joinOptions().isEmpty() ? variant.groups().listGroups(rows) : List.of());
+    checker.deriveStage(variant.subplan());
+    checker.unmergedPartials.forEach(
+        partial ->
+            requireValid(
+                original.unmergedPartials.stream()
+                    .anyMatch(
+                        other ->
+                            other.getClass() == partial.getClass()
+                                && findGroupKeys(other).equals(findGroupKeys(partial))),
+                partial,
+                "sees only some rows of a hot key, and nothing merges its results"));
+  }
 
   /** Checks the graph whose last stage is {@code result}. */
   static void checkGraph(Subplan result) {
-    DistributionChecker checker = new DistributionChecker();
+    DistributionChecker checker = new DistributionChecker(unused -> List.of());
     checker.deriveStage(result);
     checker.unmergedPartials.forEach(
         partial ->
@@ -72,6 +108,17 @@ final class DistributionChecker {
     Map<String, Distribution> views = new HashMap<>();
     stage.sources().forEach(source -> views.put(source.viewName(), deriveSource(source)));
     List<Distribution> variants = new ArrayList<>(List.of(deriveOperator(stage.root(), views)));
+    for (SourceGroup group : listGroups.apply(stage)) {
+      for (String divisible : group.divisibleViews()) {
+        Map<String, Distribution> dividedViews = new HashMap<>(views);
+        for (String view : group.views()) {
+          List<Operator> partials = requireNonNull(views.get(view)).partials();
+          dividedViews.put(
+              view, new Distribution(view.equals(divisible), Map.of(), Set.of(), partials));
+        }
+        variants.add(deriveOperator(stage.root(), dividedViews));
+      }
+    }
     for (JoinOption option : stage.joinOptions()) {
       if (option.canBroadcast()) {
         Map<String, Distribution> broadcastViews = new HashMap<>(views);

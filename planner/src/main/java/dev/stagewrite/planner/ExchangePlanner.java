@@ -35,13 +35,30 @@ final class ExchangePlanner {
   private final ScanDivider divider;
   private final PlannerSettings settings;
 
+  /** The estimates and the partitioning of its subplans are not those of their hot parts. */
+  private final boolean isForHotKeys;
+
   /** A subplan in which all rows with equal values of {@code keys} are in one batch. */
   record Partitioned(Subplan subplan, List<String> keys) {}
 
   ExchangePlanner(ExpressionFactory factory, ScanDivider divider, PlannerSettings settings) {
+    this(factory, divider, settings, false);
+  }
+
+  private ExchangePlanner(
+      ExpressionFactory factory,
+      ScanDivider divider,
+      PlannerSettings settings,
+      boolean isForHotKeys) {
+    this.isForHotKeys = isForHotKeys;
     this.factory = factory;
     this.divider = divider;
     this.settings = settings;
+  }
+
+  /** Returns a planner that always reduces rows before an exchange, and never avoids one. */
+  ExchangePlanner forHotKeys() {
+    return new ExchangePlanner(factory, divider, settings, true);
   }
 
   /** Ends a query stage with {@code subplan}. */
@@ -74,13 +91,14 @@ final class ExchangePlanner {
 
   /** Returns whether {@code subplan} is so little work that it needs only one batch. */
   boolean fitsOneBatch(Subplan subplan) {
-    return subplan.listDividedSources().stream()
-        .allMatch(
-            source ->
-                source instanceof Source.InputScan scan
-                    ? divider.countBatches(scan) == 1
-                    : settings.sizing().batchSizeBytes() == null
-                        && subplan.estimateInputRows() <= SMALL_ROW_COUNT);
+    return !isForHotKeys
+        && subplan.listDividedSources().stream()
+            .allMatch(
+                source ->
+                    source instanceof Source.InputScan scan
+                        ? divider.countBatches(scan) == 1
+                        : settings.sizing().batchSizeBytes() == null
+                            && subplan.estimateInputRows() <= SMALL_ROW_COUNT);
   }
 
   /** Returns the expected number of batches of the stage of {@code subplan}. */
@@ -233,7 +251,7 @@ final class ExchangePlanner {
               : List.of());
     }
     List<Integer> keyCounts = keysByView.values().stream().map(List::size).distinct().toList();
-    if (keyCounts.size() != 1 || keyCounts.get(0) == 0) {
+    if (isForHotKeys || keyCounts.size() != 1 || keyCounts.get(0) == 0) {
       return Optional.empty();
     }
     List<String> keys =
@@ -285,7 +303,8 @@ final class ExchangePlanner {
 
   /** Returns whether each batch should reduce its rows by {@code keys} before an exchange. */
   boolean isReductionUseful(Subplan subplan, List<String> keys) {
-    return isReductionLarge(subplan, keys)
+    return isForHotKeys
+        || isReductionLarge(subplan, keys)
         || countBatches(subplan) > ESTIMATED_ROUND_COUNT * settings.sizing().slotCount();
   }
 
@@ -314,7 +333,8 @@ final class ExchangePlanner {
             total.columns());
     Subplan exchanged =
         readAllColumns(
-            createStage(reduced.withEstimate(estimate), keys, unreducedRoot), ReadMode.PARTITIONED);
+            createStage(reduced.withEstimate(estimate), keys, isForHotKeys ? null : unreducedRoot),
+            ReadMode.PARTITIONED);
     return keys.isEmpty() || fitsOneBatch(exchanged) ? exchanged.toSingle() : exchanged;
   }
 }

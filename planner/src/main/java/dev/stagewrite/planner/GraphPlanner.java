@@ -120,7 +120,10 @@ final class GraphPlanner {
     return new PlannedGraph(
         graph.stages().stream()
             .map(
-                stage -> stage.mapSql(sql -> AggregateOrderGuard.rewriteSql(context.engine(), sql)))
+                stage ->
+                    stage
+                        .mapSql(sql -> AggregateOrderGuard.rewriteSql(context.engine(), sql))
+                        .withHotKeys(stage.hotKeys()))
             .toList(),
         graph.batches());
   }
@@ -172,9 +175,7 @@ final class GraphPlanner {
             chosen.joinOptions());
     PlannedGraph graph =
         convertFailure(
-            () ->
-                new StageGraphBuilder(context, settings.sizing())
-                    .buildGraph(last, relation, columns));
+            () -> new StageGraphBuilder(context, settings).buildGraph(last, relation, columns));
     String sql = context.statement().sql();
     ResultRows rows =
         new ResultRows(

@@ -145,7 +145,7 @@ final class JoinPlanner {
   }
 
   /** The marker of {@code (a, b) IN (...)} depends on rows with other keys, through their NULLs. */
-  private static List<JoinKey> listPartitionKeys(Join join) {
+  static List<JoinKey> listPartitionKeys(Join join) {
     boolean needsNullSafeKeys =
         join.type() == JoinType.MARK && join.keys().size() + join.conditions().size() > 1;
     return join.keys().stream()
@@ -209,11 +209,13 @@ final class JoinPlanner {
               .toList();
       return combineSides(
           sides.withInputs(
-              partitioned.get().subplan(), exchanges.partitionRows(sides.build(), keys)));
+              partitioned.get().subplan(),
+              exchanges.partitionRows(removeNullKeys(sides.swapRoles()), keys)));
     }
     // The build side gets its own exchange, so that the stage record knows its size.
-    Subplan probe = exchanges.exchangeRows(sides.probe(), ReadMode.PARTITIONED, probeKeys);
-    Subplan build = exchanges.exchangeRows(sides.build(), ReadMode.PARTITIONED, buildKeys);
+    Subplan probe = exchanges.exchangeRows(removeNullKeys(sides), ReadMode.PARTITIONED, probeKeys);
+    Subplan build =
+        exchanges.exchangeRows(removeNullKeys(sides.swapRoles()), ReadMode.PARTITIONED, buildKeys);
     Join join = sides.join();
     JoinOption option =
         new JoinOption(
@@ -234,6 +236,16 @@ final class JoinPlanner {
         expectsBroadcast ? Map.of() : joined.origins(),
         joined.estimate(),
         List.of(option));
+  }
+
+  /** Returns the probe side without the NULL keys that match nothing, if statistics show any. */
+  private static Subplan removeNullKeys(Sides sides) {
+    Subplan rows = sides.probe();
+    return !sides.join().type().needsUnmatchedRows(sides.isProbeLeft())
+            && sides.listProbeKeys().stream()
+                .anyMatch(key -> rows.estimate().getColumn(key).range().mayHaveNull())
+        ? HotJoinPlanner.removeNullKeys(sides.join(), sides.isProbeLeft(), rows)
+        : rows;
   }
 
   /**

@@ -1,10 +1,13 @@
 package dev.stagewrite.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.BatchTiling;
 import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.HotKeyRole;
 import dev.stagewrite.plan.RangePartitioning;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
@@ -18,13 +21,16 @@ import dev.stagewrite.plan.StageSink;
 import dev.stagewrite.plan.StageSource;
 import dev.stagewrite.plan.TableSink;
 import dev.stagewrite.plan.TableSink.Arrangement;
+import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Arranges a query's result in files. It changes the graph's last stage, and adds the stages that
@@ -55,10 +61,16 @@ final class LayoutPlanner {
   private final List<StagePlan> stages;
   private final List<List<BatchDescription>> batches;
   private final StagePlan lastStage;
+
+  /** The last stage's variant for hot keys, which needs every change of that stage's SQL. */
+  private final @Nullable Variant variant;
+
   private final List<BatchDescription> lastBatches;
   private final Set<String> keyColumns = new TreeSet<>();
   private final List<SortKey> partitionKeys;
   private final List<SortKey> sortKeys;
+
+  private record Variant(StagePlan stage, ResultRows rows) {}
 
   LayoutPlanner(
       PlanningContext context,
@@ -74,6 +86,11 @@ final class LayoutPlanner {
     batches = new ArrayList<>(graph.batches());
     lastStage = stages.remove(stages.size() - 1);
     lastBatches = batches.remove(batches.size() - 1);
+    variant =
+        lastStage.hasRole(HotKeyRole.Type.CONSUMER)
+            ? describeVariant(stages.remove(stages.size() - 1))
+            : null;
+    batches.subList(stages.size(), batches.size()).clear();
     partitionKeys =
         layout.spec().fields().stream()
             .map(
@@ -86,6 +103,11 @@ final class LayoutPlanner {
       sortKeys = rows.getOrder();
       keyColumns.addAll(SortKey.listColumns(sortKeys));
     }
+  }
+
+  private Variant describeVariant(StagePlan stage) {
+    Operator root = context.variantRoots().get(requireNonNull(stage.hotKeys()).name());
+    return new Variant(stage, rows.replaceQuery(stage.sql(), requireNonNull(root)));
   }
 
   private String useKeyColumn(String tableColumn) {
@@ -161,6 +183,12 @@ final class LayoutPlanner {
             || (layout.mayHaveManyOpenColumns()
                 && !new PartitionLocality(context, layout, rows)
                     .hasFewPartitionsPerBatch(lastStage, stageBatches));
+    addVariant(
+        other ->
+            needsSort
+                ? formatResult(other.rows().formatTable(), listAllKeys())
+                : other.stage().sql(),
+        List.of());
     stages.add(
         needsSort
             ? changeLastStage(
@@ -187,9 +215,11 @@ final class LayoutPlanner {
                   .formatted(String.join(", ", keys), Long.SIZE - PARTITION_HASH_BITS);
       keys = List.of(PARTITION_HASH.name());
     }
+    String select = "SELECT " + items + " FROM ";
+    addVariant(other -> select + other.rows().formatTable(), List.of());
     addProducer(
         changeLastStage(
-            "SELECT " + items + " FROM " + rows.formatTable(),
+            select + rows.formatTable(),
             lastStage.sources(),
             new ExchangeSink(columns, keys),
             lastStage.reproducibility()));
@@ -198,17 +228,28 @@ final class LayoutPlanner {
   }
 
   private void exchangeByRange() {
-    RangeSampler sampler = new RangeSampler(lastStage, lastBatches, stages.size());
-    stages.add(sampler.createSampleStage(rows.pruneColumns(keyColumns), formatSortKey()));
+    RangeSampler sampler =
+        new RangeSampler(lastStage, lastBatches, stages.size() + (variant == null ? 0 : 1));
+    addVariant(
+        other ->
+            sampler.createSampleStage(other.rows().pruneColumns(keyColumns), formatSortKey()).sql(),
+        List.of());
+    stages.add(
+        sampler
+            .createSampleStage(rows.pruneColumns(keyColumns), formatSortKey())
+            .withHotKeys(lastStage.hotKeys()));
     batches.add(sampler.selectBatches());
     stages.add(sampler.createQuantileStage());
     batches.add(List.of());
     List<ExchangeColumn> columns = listExchangeColumns();
     RangePartitioning ranges =
         new RangePartitioning(formatExchangeKey(), RangeSampler.QUANTILES_SQL);
+    String select = "SELECT " + formatExchangeItems() + " FROM ";
+    addVariant(
+        other -> select + other.rows().formatTable(), List.of(sampler.createQuantileSource()));
     addProducer(
         changeLastStage(
-            "SELECT " + formatExchangeItems() + " FROM " + rows.formatTable(),
+            select + rows.formatTable(),
             Stream.concat(lastStage.sources().stream(), Stream.of(sampler.createQuantileSource()))
                 .toList(),
             new ExchangeSink(
@@ -221,6 +262,19 @@ final class LayoutPlanner {
                 ? Reproducibility.SAME_ORDER
                 : Reproducibility.NONE));
     addWriter(Arrangement.SORT_RANGES, /* isSorted= */ true);
+  }
+
+  private void addVariant(Function<Variant, String> formatSql, List<StageSource> addedSources) {
+    if (variant != null) {
+      String sql = formatSql.apply(variant);
+      StagePlan stage = variant.stage();
+      stages.add(
+          stage
+              .mapSql(unused -> sql)
+              .withSources(
+                  Stream.concat(stage.sources().stream(), addedSources.stream()).toList()));
+      batches.add(List.of());
+    }
   }
 
   private void addProducer(StagePlan stage) {
@@ -278,7 +332,8 @@ final class LayoutPlanner {
         lastStage.estimatedOutputBytes(),
         reproducibility,
         lastStage.isOrderSensitive(),
-        lastStage.hints());
+        lastStage.hints(),
+        lastStage.hotKeys());
   }
 
   /** The result's columns cannot give an ORDER BY of other expressions, or under a collation. */

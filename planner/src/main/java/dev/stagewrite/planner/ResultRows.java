@@ -69,6 +69,12 @@ record ResultRows(List<Column> columns, String sql, @Nullable Relation relation)
             + ")";
   }
 
+  /** Returns the same columns of another query, which is given in both forms. */
+  ResultRows replaceQuery(String otherSql, Operator root) {
+    return new ResultRows(
+        columns, otherSql, relation == null ? null : relation.mapOperator(unused -> root));
+  }
+
   /** Returns rows that may lack the columns outside {@code names}, for {@link #formatTable}. */
   ResultRows pruneColumns(Collection<String> names) {
     if (relation == null) {

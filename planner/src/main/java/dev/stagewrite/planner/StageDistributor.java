@@ -39,6 +39,7 @@ import java.util.function.Predicate;
 
 /** Cuts the operators of one query into query stages, from the scans upwards. */
 final class StageDistributor {
+  private final PlanningContext context;
   private final Engine engine;
   private final ExpressionFactory factory;
   private final Map<String, PlanningInput> inputs;
@@ -57,6 +58,7 @@ final class StageDistributor {
   private final Set<Join> distributedJoins = new HashSet<>();
 
   StageDistributor(PlanningContext context, PlannerSettings settings, Operator root) {
+    this.context = context;
     this.engine = context.engine();
     this.factory = context.factory();
     this.inputs = context.inputs();
@@ -67,7 +69,7 @@ final class StageDistributor {
     this.surrogateKeys = new SurrogateKeyPlanner(context, exchanges, aggregates, settings);
     this.windows =
         new WindowPlanner(
-            factory,
+            context,
             exchanges,
             new DeduplicationPlanner(context, exchanges, settings),
             this::planOperator);
@@ -104,7 +106,11 @@ final class StageDistributor {
       return planFiltered(project.input(), renameConditions(conditions, oldNames))
           .addOperator(project);
     } else if (operator instanceof Aggregate aggregate) {
-      return surrogateKeys.planAggregate(aggregate, planOperator(aggregate.input()));
+      Subplan rows = planOperator(aggregate.input());
+      return Optional.of(aggregate)
+          .filter(unused -> aggregate.keys().isEmpty() && windows.needsRanges(rows))
+          .flatMap(unused -> QuantilePlanner.planAggregate(context, exchanges, aggregate, rows))
+          .orElseGet(() -> surrogateKeys.planAggregate(aggregate, rows));
     } else if (operator instanceof Distinct distinct) {
       return aggregates.planDistinct(distinct, planOperator(distinct.input()));
     } else if (operator instanceof Window window) {

@@ -8,6 +8,8 @@ import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.HotKeyRole;
+import dev.stagewrite.plan.HotKeyRole.SourceGroup;
 import dev.stagewrite.plan.JoinOption;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.RepeatedKeys;
@@ -60,6 +62,7 @@ final class StageGraphBuilder {
       Pattern.compile("FLOAT|DOUBLE|INTERVAL|COLLATE|VARIANT");
 
   private final PlanningContext context;
+  private final PlannerSettings settings;
   private final SizingSettings sizing;
   private final List<StagePlan> stages = new ArrayList<>();
   private final List<List<BatchDescription>> batches = new ArrayList<>();
@@ -73,8 +76,9 @@ final class StageGraphBuilder {
 
   private boolean isOrderSensitive;
 
-  StageGraphBuilder(PlanningContext context, SizingSettings sizing) {
-    this.sizing = sizing;
+  StageGraphBuilder(PlanningContext context, PlannerSettings settings) {
+    this.settings = settings;
+    this.sizing = settings.sizing();
     this.context = context;
   }
 
@@ -87,7 +91,12 @@ final class StageGraphBuilder {
             .choosePeriods(
                 Stream.concat(producers.stream().map(PendingStage::getSubplan), Stream.of(subplan))
                     .toList());
-    producers.forEach(stage -> addExchangeStage(stage, periods.getOrDefault(stage, 0L)));
+    producers.forEach(
+        stage ->
+            addExchangeStage(
+                stage,
+                periods.getOrDefault(stage, 0L),
+                HotKeyPlanner.findVariant(context, settings, stage.getSubplan()).orElse(null)));
     StageQuery query =
         new StageQuery(
             result.mapOperator(unused -> subplan.root()),
@@ -98,7 +107,10 @@ final class StageGraphBuilder {
       throw new UnsupportedPlanException(
           "a plan with the columns " + columns + " in place of " + expectedColumns);
     }
-    addStage(subplan, query, new TableSink(), /* isOrderNeeded= */ false, null);
+    HotKeyPlanner.Variant variant =
+        HotKeyPlanner.findVariant(context, settings, subplan).orElse(null);
+
+    addStages(subplan, variant, query, new TableSink(), /* isOrderNeeded= */ false, null);
     if (result.order().isEmpty()) {
       addDirectScans(new DirectScanPlanner(context.engine(), subplan, result.columns(), columns));
     }
@@ -143,7 +155,8 @@ final class StageGraphBuilder {
     }
   }
 
-  private void addExchangeStage(PendingStage stage, long keyPeriod) {
+  private void addExchangeStage(
+      PendingStage stage, long keyPeriod, HotKeyPlanner.@Nullable Variant variant) {
     Subplan subplan = stage.getSubplan();
     List<String> names = subplan.root().listColumns();
     Function<Operator, StageQuery> toQuery =
@@ -155,13 +168,73 @@ final class StageGraphBuilder {
                 partitionedStages.contains(stage) ? stage.getKeyColumns() : List.of())
             .withKeyPeriod(keyPeriod);
     Operator unreducedRoot = stage.getUnreducedRoot();
-    indexes.put(stage, stages.size());
-    addStage(
+    addStages(
         subplan,
+        variant,
         query,
         sink,
         orderedStages.contains(stage),
         unreducedRoot == null || sink.keyColumns().isEmpty() ? null : toQuery.apply(unreducedRoot));
+    indexes.put(stage, stages.size() - 1);
+  }
+
+  /** Adds a stage, after those of its plan for hot keys. */
+  private void addStages(
+      Subplan subplan,
+      HotKeyPlanner.@Nullable Variant variant,
+      StageQuery query,
+      StageSink sink,
+      boolean isOrderNeeded,
+      @Nullable StageQuery unreducedQuery) {
+    if (variant == null) {
+      addStage(subplan, query, sink, isOrderNeeded, unreducedQuery);
+      return;
+    }
+    String name = context.factory().createName("hot");
+    context.variantRoots().put(name, variant.subplan().root());
+    stages.add(
+        HotKeyPlanner.createSelector(
+            name,
+            subplan.listDividedSources().stream()
+                .map(source -> toStageSource(source, Map.of()))
+                .toList(),
+            subplan.joinOptions()));
+    batches.add(List.of());
+    addSteps(
+        name,
+        variant.groups(),
+        variant.subplan(),
+        getSink((Source.StageResult) subplan.listDividedSources().get(0)).keyPeriod());
+    addStage(
+        variant.subplan(),
+        variant.replaceOperators(query),
+        sink,
+        isOrderNeeded,
+        unreducedQuery == null ? null : variant.replaceOperators(unreducedQuery));
+    assignRole(name, HotKeyRole.Type.VARIANT, variant.groups().listGroups(variant.subplan()));
+    addStage(subplan, query, sink, isOrderNeeded, unreducedQuery);
+    assignRole(name, HotKeyRole.Type.CONSUMER, List.of());
+  }
+
+  /**
+   * Adds the producers of {@code consumer} that have no index. No step depends on the row order.
+   */
+  private void addSteps(String name, SourceGroups groups, Subplan consumer, long keyPeriod) {
+    for (Source source : consumer.sources()) {
+      if (source instanceof Source.StageResult result && !indexes.containsKey(result.producer())) {
+        PendingStage step = result.producer();
+        addSteps(name, groups, step.getSubplan(), keyPeriod);
+        partitionedStages.add(step);
+        addExchangeStage(step, groups.hasHotReaders(step) ? keyPeriod : 0, null);
+        assignRole(name, HotKeyRole.Type.STEP, groups.listGroups(step.getSubplan()));
+      }
+    }
+  }
+
+  private void assignRole(String name, HotKeyRole.Type type, List<SourceGroup> groups) {
+    stages.add(
+        HotKeyPlanner.assignRole(
+            stages.remove(stages.size() - 1), new HotKeyRole(name, type, groups, List.of())));
   }
 
   /** Returns {@code sql} over a row of typed NULLs for each source. */
@@ -291,6 +364,7 @@ final class StageGraphBuilder {
                     source instanceof Source.StageResult result
                         ? result.producer().getRepeatedKeys()
                         : null))
+        .filter(keys -> JoinFilterPlanner.listViews(subplan.root()).contains(keys.viewName()))
         .findFirst()
         .orElse(null);
   }

@@ -41,6 +41,7 @@ final class WindowPlanner {
   /** A partition with more rows takes one batch far longer than a join with its aggregates does. */
   private static final double LARGE_PARTITION_ROW_COUNT = 20_000_000;
 
+  private final PlanningContext context;
   private final ExpressionFactory factory;
 
   private final ExchangePlanner exchanges;
@@ -48,11 +49,12 @@ final class WindowPlanner {
   private final Function<Operator, Subplan> distributor;
 
   WindowPlanner(
-      ExpressionFactory factory,
+      PlanningContext context,
       ExchangePlanner exchanges,
       DeduplicationPlanner deduplications,
       Function<Operator, Subplan> distributor) {
-    this.factory = factory;
+    this.context = context;
+    this.factory = context.factory();
 
     this.exchanges = exchanges;
     this.deduplications = deduplications;
@@ -68,14 +70,14 @@ final class WindowPlanner {
     boolean isDeduplication = rankLimit.equals(OptionalLong.of(1)) && window.inputOrder().isEmpty();
     Optional<Subplan> grouped = exchanges.findGrouped(input, keys, true);
     if (grouped.isPresent()) {
-      return addWindow(window, grouped.get(), isDeduplication);
+      return addWindow(window, grouped.get(), rankLimit, isDeduplication);
     }
     if (isDeduplication && deduplications.isKeyExchangeCheaper(window, input)) {
       return deduplications.planKeyExchange(window, input);
     }
     if (rankLimit.isPresent() && exchanges.isReductionUseful(input, keys)) {
       Expression rank = Expression.ofColumn(window.calls().keySet().iterator().next());
-      Subplan ranked = addWindow(window, input, /* isDeduplication= */ false);
+      Subplan ranked = input.addOperator(window);
       Subplan reduced =
           ranked
               .addOperator(
@@ -91,6 +93,7 @@ final class WindowPlanner {
       return addWindow(
           window,
           exchanges.exchangeReducedRows(input, reduced, keys, input.root()),
+          rankLimit,
           /* isDeduplication= */ false);
     }
     boolean hasLargePartitions =
@@ -101,29 +104,59 @@ final class WindowPlanner {
         && window.calls().values().stream().allMatch(Window::isPartitionAggregate)) {
       return distributor.apply(rewriteAsJoin(window));
     }
-    if (keys.isEmpty() && needsRanges(window, input)) {
-      return distributor.apply(
-          GlobalWindowRewriter.rewriteWindow(
-              factory, window, input.estimate().rowCount(), exchanges.countBatches(input)));
+    return (keys.isEmpty() && needsRanges(input)
+            ? planRanges(window, input)
+            : Optional.<Subplan>empty())
+        .orElseGet(
+            () ->
+                addWindow(
+                    window,
+                    exchanges.groupRows(input, keys, "a window without PARTITION BY"),
+                    rankLimit,
+                    isDeduplication));
+  }
+
+  /** Returns whether one batch would take far longer for all of {@code input} than ranges do. */
+  boolean needsRanges(Subplan input) {
+    return !exchanges.fitsOneBatch(input)
+        && (input.estimate().rowCount() > LARGE_PARTITION_ROW_COUNT
+            || exchanges.exceedsSingleBatchLimit(input));
+  }
+
+  /** The aggregates of all rows that ranges cannot merge are joined to the rows first. */
+  private Optional<Subplan> planRanges(Window window, Subplan input) {
+    RangeWindowPlanner ranges = new RangeWindowPlanner(context, exchanges);
+    Map<String, Expression> otherCalls = new LinkedHashMap<>(window.calls());
+    otherCalls.values().removeIf(call -> ranges.isDivisible(window, call, input));
+    if (!otherCalls.values().stream().allMatch(Window::isPartitionAggregate)) {
+      return Optional.empty();
     }
-    return addWindow(
-        window, exchanges.groupRows(input, keys, "a window without PARTITION BY"), isDeduplication);
+    Map<String, Expression> calls = new LinkedHashMap<>(window.calls());
+    calls.keySet().removeAll(otherCalls.keySet());
+    Subplan rows =
+        otherCalls.isEmpty()
+            ? input
+            : distributor.apply(
+                rewriteAsJoin(new Window(window.input(), List.of(), otherCalls, List.of())));
+    return Optional.of(
+        ranges.planWindow(new Window(rows.root(), List.of(), calls, List.of()), rows));
   }
 
-  private boolean needsRanges(Window window, Subplan input) {
-    return (input.estimate().rowCount() > LARGE_PARTITION_ROW_COUNT
-            || exchanges.exceedsSingleBatchLimit(input))
-        && window.calls().values().stream()
-            .allMatch(
-                call ->
-                    GlobalWindowRewriter.isDivisible(call) || Window.isPartitionAggregate(call));
-  }
-
-  private Subplan addWindow(Window window, Subplan grouped, boolean isDeduplication) {
-
-    return isDeduplication
-        ? deduplications.planInBatch(window, grouped)
-        : grouped.addOperator(window);
+  private Subplan addWindow(
+      Window window, Subplan grouped, OptionalLong rankLimit, boolean isDeduplication) {
+    Subplan ranked =
+        isDeduplication ? deduplications.planInBatch(window, grouped) : grouped.addOperator(window);
+    if (rankLimit.isPresent() && window.inputOrder().isEmpty()) {
+      context
+          .rankFilters()
+          .put(
+              ranked.root(),
+              new RankFilter(
+                  (Window) window.mapInputs(unused -> grouped.root()),
+                  rankLimit.getAsLong(),
+                  false));
+    }
+    return ranked;
   }
 
   /**

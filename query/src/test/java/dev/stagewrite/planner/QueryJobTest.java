@@ -137,7 +137,7 @@ class QueryJobTest {
     assertThatThrownBy(
             () ->
                 planner.openJob(
-                    fixture.createRequest("SELECT lag(k) OVER (ORDER BY v) AS n FROM e")))
+                    fixture.createRequest("SELECT list(k) OVER (ORDER BY v) AS n FROM e")))
         .hasMessageContainingAll("window without PARTITION BY", "limit is 200 B")
         .isInstanceOfSatisfying(
             StagewriteException.class,

@@ -171,7 +171,8 @@ record AdaptiveJoin(
                 .distinct()
                 .toList(),
             probe.hints().joinOptions(),
-            unreducedSql == null ? null : prefix + unreducedSql + "\n)"));
+            unreducedSql == null ? null : prefix + unreducedSql + "\n)"),
+        probe.hotKeys());
   }
 
   /** Returns {@code probe} with scans that the keys of the build side prune. */

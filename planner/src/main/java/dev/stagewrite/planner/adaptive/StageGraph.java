@@ -5,6 +5,7 @@ import dev.stagewrite.exchange.ExchangeSizes;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.BatchTiling;
 import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.HotKeyRole;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StageChecker;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -110,7 +112,14 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
       Set<Integer> dependencies = listDependencies(plan, index);
       boolean isPublished = stage.sink() instanceof TableSink;
       Optional<AdaptiveJoin> nextJoin = AdaptiveJoin.findByProbe(plan, index);
-      if (countSourceGroups(stage) == 0 && nextJoin.isEmpty()) {
+      if (stage.hasRole(HotKeyRole.Type.VARIANT)) {
+        definitions.add(StageDefinition.ofFixed(List.of(), List.of(), false));
+        continue;
+      }
+      HotKeyStages.findSelector(plan, index).ifPresent(dependencies::add);
+      OptionalInt variant = HotKeyStages.findVariant(plan, index);
+      variant.ifPresent(other -> dependencies.addAll(listDependencies(plan, other)));
+      if (countSourceGroups(stage) == 0 && nextJoin.isEmpty() && stage.hotKeys() == null) {
         definitions.add(
             StageDefinition.ofFixed(
                 described.isEmpty() ? List.of(BatchDescription.EMPTY) : described,
@@ -126,7 +135,9 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
       int reservedCount =
           Math.toIntExact(
               Math.max(1, described.size())
-                  + usableCount * countSourceGroups(stage) * ExchangeDivider.MAXIMUM_COUNT_FACTOR);
+                  + usableCount
+                      * countSourceGroups(plan.stages().get(variant.orElse(index)))
+                      * ExchangeDivider.MAXIMUM_COUNT_FACTOR);
       AdaptiveJoin ownJoin = AdaptiveJoin.findBroadcastJoin(plan, index).orElse(null);
       if (ownJoin != null) {
         // This stage may run the batches of the probe stage, over that stage's sources.
@@ -150,10 +161,15 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
             / ExchangeDivider.MAXIMUM_COUNT_FACTOR);
   }
 
-  /** Each SPLIT exchange has batches of its own, and so have the PARTITIONED ones together. */
+  /**
+   * Each SPLIT exchange has batches of its own, and so have the PARTITIONED ones together. Their
+   * groups for hot keys share one count, but may exceed it.
+   */
   private static int countSourceGroups(StagePlan stage) {
     return stage.listExchanges(ReadMode.SPLIT).size()
-        + Math.min(1, stage.listExchanges(ReadMode.PARTITIONED).size());
+        + Math.min(
+            stage.hotKeys() == null || stage.hotKeys().groups().isEmpty() ? 1 : 2,
+            stage.listExchanges(ReadMode.PARTITIONED).size());
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 
@@ -115,6 +116,20 @@ public final class StageResolver {
           MergeDivider.decideStage(createSizer(stageIndex, stage), stages, outputs, stageIndex);
       return createCheckedRecord(stageIndex, decision.listExchangeBatches().size(), decision);
     }
+    StagePlan planned = stage;
+    Optional<StageDecision> empty =
+        HotKeyStages.decideEmptyStage(
+            stages,
+            stageIndex,
+            () ->
+                HotKeyDivider.selectHotParts(
+                    createSizer(stageIndex, planned),
+                    planned,
+                    source -> measureStage(source.producerStage())));
+    if (empty.isPresent()) {
+      return createCheckedRecord(stageIndex, 0, empty.get());
+    }
+    stage = HotKeyStages.applySelection(stages, stageIndex);
     int scanStage = stageIndex;
     AdaptiveJoin ownJoin = AdaptiveJoin.findBroadcastJoin(plan, stageIndex).orElse(null);
     if (ownJoin != null && stages.readBatchCount(ownJoin.probeStage()) == 0) {
@@ -125,7 +140,7 @@ public final class StageResolver {
     int scanBatchCount = job.getPlan().stages().get(scanStage).inputCount();
     Map<Integer, ExchangeSizes> sizes = new HashMap<>();
     List<BatchDescription> batches =
-        ExchangeDivider.divideSources(
+        HotKeyDivider.divideSources(
             createSizer(stageIndex, stage),
             stage,
             scanBatchCount,

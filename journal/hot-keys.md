@@ -1,0 +1,45 @@
+# Hot keys
+
+**Problem.** With 30% of the rows in one key, one batch computed that key in windows, deduplications, quantiles, the optional side of an outer join, full joins,
+and a join below a group by its key. On 8 slots a running sum took 13.0 s instead of 7.7 s, and a deduplication 19.1 s instead of 7.3 s. At 40 TB
+that batch has terabytes. A deduplication had a salt, but only if the stage had eight batches for each slot, which large clusters never reach.
+
+## Where to decide
+
+| Option | Outcome |
+|---|---|
+| Sample the input first, and salt the frequent keys | Not built. Uniform data pays a scan and a barrier, and the output of a join cannot be sampled without running it |
+| Always reduce before the exchange, and measure the reduction | Not built. It serves only deduplications, and a job of one round sorts all its rows once more. It also leaks: the rows of one unreduced round still meet in one batch |
+| Give each operator a branch for hot keys | Not built. The next operator could no longer use the partitioning, so uniform data would need another exchange |
+| Give each stage a second plan, which measured partition sizes select | Chosen |
+
+A stage that reads partitions is right for any set of key hashes. So it can omit the oversized partitions, if any other right plan computes the same operators
+over those. That one rule covers every chain of operators. The second plan reads the hot partitions divided by their producers, which needs no new exchange format.
+One stage record holds the selection, and all other stages copy it from there, so they agree whichever process decides them.
+
+The union of both plans is a stage without batches, whose SQL the consumer's record takes over. A union in the consumer's own SQL would have changed its reproducibility,
+its heap join and the analysis of the file layout for uniform data too.
+
+## Joins
+
+An inner join can divide either side. An outer join cannot divide its optional side, since no batch knows that a row has no match elsewhere. Row ids for the
+preserved side would need one more stage to fix them. Instead an anti join removes the values that matched, which are few: the keys, and the columns of other conditions.
+A salt for NULL keys was rejected, because every full join would compare one more key.
+
+## Windows
+
+Ranks and running aggregates merge the totals of other ranges. `lag` and bounded frames get copies of the border rows. The former rewrite kept ties in one range,
+so an order by a date had at most one batch for each day. Now a value that several bounds share gets ranges of its own, and a random number divides its rows.
+The same number breaks ties wherever two batches must agree on an order.
+
+| Finding a row's range, 3 million rows on one thread | Time for each row |
+|---|---|
+| An `ASOF` join with 200 bounds, as before | 1,940 ns |
+| The window itself, for comparison | 300 ns |
+
+So a scalar function searches the bounds. The driver gives such a function no `BLOB` vectors, so the keys are in hex.
+
+`avg` as `sum / count` can differ from DuckDB's in the last digit, since DuckDB divides in extended precision. The plan builds DuckDB's aggregate state and finalizes it.
+A quantile of a type other than a number is interpolated by DuckDB too, in a short list with the same weights.
+
+**Test.** `HotKeyTest`; `stagewrite.hot-key-rounds` adds random windows.

@@ -1,0 +1,205 @@
+package dev.stagewrite.planner;
+
+import static dev.stagewrite.sql.relation.Expression.ofColumn;
+
+import dev.stagewrite.plan.HotKeyRole.Selection;
+import dev.stagewrite.sql.relation.Aggregate;
+import dev.stagewrite.sql.relation.Expression;
+import dev.stagewrite.sql.relation.Join;
+import dev.stagewrite.sql.relation.JoinKey;
+import dev.stagewrite.sql.relation.JoinType;
+import dev.stagewrite.sql.relation.Operator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Plans a join so that either side may have a hot key. An inner join can divide any one side. So
+ * can a semi or anti join its left side, once the right one is reduced to the values that match. An
+ * outer join is an inner join and the anti joins of its preserved sides.
+ */
+final class HotJoinPlanner {
+  private final PlanningContext context;
+  private final ExchangePlanner exchanges;
+  private final SourceGroups groups;
+
+  HotJoinPlanner(PlanningContext context, ExchangePlanner exchanges, SourceGroups groups) {
+    this.context = context;
+    this.exchanges = exchanges;
+    this.groups = groups;
+  }
+
+  /** Returns empty for an ASOF join, whose batches would have to agree on ties. */
+  Optional<Subplan> planJoin(Join join, Subplan left, Subplan right) {
+    if (join.isAsOf()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        switch (join.type()) {
+          case INNER, SINGLE -> joinRows(join, left, right);
+          case SEMI, ANTI, MARK -> filterRows(join, left, right);
+          case RIGHT_SEMI -> filterRows(swapSides(join, JoinType.SEMI), right, left);
+          case RIGHT_ANTI -> filterRows(swapSides(join, JoinType.ANTI), right, left);
+          case LEFT, FULL -> planOuterJoin(join, left, right);
+          case RIGHT -> planOuterJoin(swapSides(join, JoinType.LEFT), right, left);
+        });
+  }
+
+  private Subplan planOuterJoin(Join join, Subplan leftInput, Subplan rightInput) {
+    Join reversed = swapSides(join, JoinType.ANTI);
+    Subplan left = partitionRows(join, leftInput);
+    Subplan right = partitionRows(reversed, rightInput);
+    boolean isFull = join.type() == JoinType.FULL;
+    // Both sides of a full join keep their NULLs, which every batch of the other side would read.
+    Subplan matchable =
+        isFull ? exchangeAlike(join, left, removeNullKeys(join, false, right)) : right;
+    List<Subplan> branches = new ArrayList<>();
+    branches.add(joinRows(changeType(join, JoinType.INNER), left, matchable));
+    branches.add(
+        filterRows(
+            changeType(join, JoinType.ANTI),
+            left,
+            join.conditions().isEmpty() ? right : matchable));
+    if (isFull) {
+      branches.add(
+          join.conditions().isEmpty()
+              ? filterRows(reversed, right, left)
+              : filterByMatches(
+                  reversed, right, joinRows(changeType(join, JoinType.INNER), left, matchable)));
+    }
+    return Subplans.concatenateRows(
+        branches, Operator.mergeColumns(left.root().listColumns(), right.root().listColumns()));
+  }
+
+  /** Drops the rows of one side whose NULL matches nothing. */
+  static Subplan removeNullKeys(Join join, boolean isLeft, Subplan rows) {
+    Subplan result = rows;
+    for (JoinKey key : join.keys()) {
+      if (key.comparison().equals(JoinKey.EQUAL)) {
+        result =
+            Subplans.filterRows(
+                result, Expression.of("%s IS NOT NULL", ofColumn(key.getColumn(isLeft))));
+      }
+    }
+    return result;
+  }
+
+  private Subplan filterRows(Join join, Subplan left, Subplan right) {
+    if (join.type() == JoinType.MARK) {
+      return joinRows(join, left, removeDuplicates(right, right.root().listColumns()));
+    } else if (join.conditions().isEmpty()) {
+      return joinRows(join, left, removeDuplicates(right, listKeyColumns(join, false)));
+    }
+    Subplan rows = partitionRows(join, left);
+    return filterByMatches(join, rows, joinRows(changeType(join, JoinType.INNER), rows, right));
+  }
+
+  /**
+   * Filters {@code rows} by the values that occur in {@code matches}. A condition can tell equal
+   * values apart, such as one month and 30 days, so their texts must be equal too.
+   */
+  private Subplan filterByMatches(Join join, Subplan rows, Subplan matches) {
+    Set<String> columns = new LinkedHashSet<>(listKeyColumns(join, true));
+    Map<String, Expression> texts = new LinkedHashMap<>();
+    for (String column : Expression.listColumns(join.conditions())) {
+      if (rows.root().listColumns().contains(column)) {
+        columns.add(column);
+        texts.put(
+            context.factory().createColumn(),
+            Expression.of("encode(%s::VARCHAR)", ofColumn(column)));
+      }
+    }
+    List<String> compared = Operator.mergeColumns(columns, texts.keySet());
+    List<JoinKey> keys = new ArrayList<>();
+    Subplan values =
+        Subplans.renameKeys(
+            context,
+            removeDuplicates(Subplans.addColumns(matches, texts), compared),
+            compared,
+            keys);
+    Join filter = new Join(join.type(), false, rows.root(), values.root(), keys, List.of(), null);
+    return joinRows(filter, Subplans.addColumns(rows, texts), values)
+        .selectColumns(rows.root().listColumns(), Map.of());
+  }
+
+  private static Subplan removeDuplicates(Subplan rows, List<String> columns) {
+    return rows.addOperator(new Aggregate(rows.root(), columns, Map.of(), List.of()));
+  }
+
+  /**
+   * Joins the sides in a source group, which may divide the left one, or either of an inner join.
+   */
+  private Subplan joinRows(Join join, Subplan leftInput, Subplan rightInput) {
+    Subplan left = partitionRows(join, leftInput);
+
+    boolean isPartitionedAlike =
+        groups.isRepeatable(rightInput)
+            && findPartitionKeys(swapSides(join, JoinType.INNER), rightInput)
+                .map(found -> found.stream().map(JoinKey::leftColumn).toList())
+                .equals(Optional.of(listRightKeys(join, left)))
+            && groups.getSelection(left) == groups.getSelection(rightInput);
+    Subplan right = isPartitionedAlike ? rightInput : exchangeAlike(join, left, rightInput);
+    List<Subplan> sides = groups.pairSources(left, right, join.type() == JoinType.INNER);
+    return Subplans.combineInputs(
+        join.withInputs(sides.get(0).root(), sides.get(1).root()), sides, Map.of());
+  }
+
+  /** Returns the left {@code rows} as one source that is hashed by keys of {@code join}. */
+  private Subplan partitionRows(Join join, Subplan rows) {
+    return groups.isRepeatable(rows) && findPartitionKeys(join, rows).isPresent()
+        ? rows
+        : groups.exchangeRows(
+            exchanges,
+            rows,
+            JoinPlanner.listPartitionKeys(join).stream().map(JoinKey::leftColumn).toList(),
+            Selection.ALL);
+  }
+
+  /** The rows of {@code right} outside the key hashes of {@code left} match nothing. */
+  private Subplan exchangeAlike(Join join, Subplan left, Subplan right) {
+    return groups.exchangeRows(
+        exchanges, right, listRightKeys(join, left), groups.getSelection(left));
+  }
+
+  private static List<String> listRightKeys(Join join, Subplan left) {
+    return findPartitionKeys(join, left).orElseThrow().stream().map(JoinKey::rightColumn).toList();
+  }
+
+  /** Returns the key of {@code join} for each key of the one exchange that {@code left} divides. */
+  private static Optional<List<JoinKey>> findPartitionKeys(Join join, Subplan left) {
+    Source.StageResult source = (Source.StageResult) left.listDividedSources().get(0);
+    List<String> columns = source.producer().getKeyColumns();
+    List<JoinKey> keys =
+        columns.stream()
+            .flatMap(
+                column ->
+                    JoinPlanner.listPartitionKeys(join).stream()
+                        .filter(
+                            key ->
+                                column.equals(
+                                    left.getOrigin(key.leftColumn()).get(source.viewName())))
+                        .limit(1))
+            .toList();
+    return Optional.of(keys).filter(found -> found.size() == columns.size());
+  }
+
+  private static List<String> listKeyColumns(Join join, boolean isLeft) {
+    return join.keys().stream().map(key -> key.getColumn(isLeft)).distinct().toList();
+  }
+
+  private static Join changeType(Join join, JoinType type) {
+    return new Join(type, false, join.left(), join.right(), join.keys(), join.conditions(), null);
+  }
+
+  private static Join swapSides(Join join, JoinType type) {
+    List<JoinKey> keys =
+        join.keys().stream()
+            .map(key -> new JoinKey(key.rightColumn(), key.comparison(), key.leftColumn()))
+            .toList();
+    return new Join(type, false, join.right(), join.left(), keys, join.conditions(), null);
+  }
+}

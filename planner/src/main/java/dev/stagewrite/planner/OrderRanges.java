@@ -1,0 +1,206 @@
+package dev.stagewrite.planner;
+
+import static dev.stagewrite.sql.relation.Expression.ofColumn;
+
+import dev.stagewrite.engine.RangeFunction;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.sql.relation.Aggregate;
+import dev.stagewrite.sql.relation.AggregateCall;
+import dev.stagewrite.sql.relation.ColumnPruner;
+import dev.stagewrite.sql.relation.Expression;
+import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.relation.Operator;
+import dev.stagewrite.sql.relation.Sort;
+import dev.stagewrite.sql.relation.SortKey;
+import dev.stagewrite.sql.relation.WindowCall;
+import dev.stagewrite.sql.syntax.OrderKey;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Divides rows into ranges of their keys and order, between sampled bounds. Any sample gives the
+ * same results. Peers share a range, or else a block of ranges that hold nothing but them.
+ *
+ * @param range the column with the index of a row's range
+ * @param block the column with the first range of its block
+ * @param tieBreaker the column with a random number, by which peers follow the order of the ranges
+ */
+record OrderRanges(
+    PlanningContext context,
+    List<String> keys,
+    List<OrderKey> orders,
+    String range,
+    String block,
+    String tieBreaker) {
+  /** Each batch of the input gives eight ranges, so that hashing them gives even batches. */
+  private static final long SAMPLE_COUNT_PER_BATCH = 64;
+
+  /** With this many samples in a range, few ranges have twice the mean size. */
+  private static final int SAMPLE_COUNT_PER_RANGE = 8;
+
+  /** Every slot holds all bounds, and one batch reads the totals of all ranges of a key. */
+  static final long MAXIMUM_RANGE_COUNT = 250_000;
+
+  /** A prefix is a valid bound too. This one has 256 bytes. */
+  private static final int MAXIMUM_BOUND_LENGTH = 512;
+
+  static OrderRanges of(PlanningContext context, List<String> keys, List<OrderKey> orders) {
+    ExpressionFactory factory = context.factory();
+    return new OrderRanges(
+        context,
+        keys,
+        orders,
+        factory.createColumn(),
+        factory.createColumn(),
+        factory.createColumn());
+  }
+
+  /** Returns the keys of a partition's rows in one range. */
+  List<String> listRangeKeys() {
+    return Operator.mergeColumns(keys, List.of(range));
+  }
+
+  /** Returns the order in which no rows tie. */
+  List<OrderKey> listTotalOrder() {
+    return Stream.concat(orders.stream(), Stream.of(new SortKey(tieBreaker, false, false).toTree()))
+        .toList();
+  }
+
+  /** Returns a BLOB that sorts as {@code terms} do. */
+  Expression createSortKey(List<OrderKey> terms) {
+    StringBuilder template = new StringBuilder("create_sort_key(");
+    terms.forEach(term -> template.append("%s, " + SortKey.formatModifiers(term) + ", "));
+    // The constant keeps DuckDB from returning a short key as a BIGINT.
+    return Expression.of(
+        template + "'', 'ASC NULLS LAST')",
+        terms.stream()
+            .map(term -> context.factory().createExpression(term.expression()))
+            .toArray(Expression[]::new));
+  }
+
+  /** Returns the terms of an ORDER BY. */
+  List<Expression> createTerms(List<OrderKey> terms) {
+    return terms.stream()
+        .map(
+            term ->
+                Expression.of(
+                    "%s " + SortKey.formatModifiers(term).replace("'", ""),
+                    context.factory().createExpression(term.expression())))
+        .toList();
+  }
+
+  /** Returns {@code window} within each range, in the order of {@code terms}. */
+  Expression restrictCall(WindowCall window, List<OrderKey> terms) {
+    List<SqlExpression> columns =
+        listRangeKeys().stream().<SqlExpression>map(ColumnReference::new).toList();
+    return context.factory().createExpression(window.withKeys(columns, terms).call());
+  }
+
+  /** Brings together the {@code summaries} of all ranges of a partition, which are few rows. */
+  Subplan groupPartitions(ExchangePlanner exchanges, Subplan summaries) {
+    return exchanges.exchangeRows(
+        summaries.withEstimate(summaries.estimate().limitRows(MAXIMUM_RANGE_COUNT)),
+        keys.isEmpty() ? ReadMode.WHOLE : ReadMode.PARTITIONED,
+        keys);
+  }
+
+  /** Returns {@code input} with the three columns. An earlier stage reads it for the sample. */
+  Subplan assignRanges(ExchangePlanner exchanges, Subplan input, long maximumRangeCount) {
+    ExpressionFactory factory = context.factory();
+    boolean isCheapToRepeat =
+        input.listDividedSources().size() == 1 && Determinism.repeatsRows(input.root());
+    Subplan rows =
+        isCheapToRepeat ? input : exchanges.exchangeRows(input, ReadMode.SPLIT, List.of());
+    Expression key =
+        createSortKey(
+            Stream.concat(
+                    keys.stream().map(column -> new SortKey(column, false, false).toTree()),
+                    orders.stream())
+                .toList());
+    Subplan bounds = chooseBounds(exchanges, rows, key, maximumRangeCount);
+    List<String> boundColumns = bounds.root().listColumns();
+    String position = factory.createColumn();
+    Subplan joined =
+        Subplans.joinGroups(
+            context,
+            Subplans.addColumns(rows, Map.of(tieBreaker, Expression.of("random()").markVolatile())),
+            bounds,
+            List.of());
+    Subplan located =
+        Subplans.addColumns(
+            joined,
+            Map.of(
+                position,
+                Expression.of(
+                    RangeFunction.NAME + "(%s, %s, hex(%s), %s)",
+                    ofColumn(boundColumns.get(0)),
+                    ofColumn(boundColumns.get(1)),
+                    key,
+                    ofColumn(tieBreaker))));
+    Map<String, Expression> items = new LinkedHashMap<>();
+    items.put(range, Expression.of("CAST(%s & 4294967295 AS INTEGER)", ofColumn(position)));
+    items.put(block, Expression.of("CAST(%s >> 32 AS INTEGER)", ofColumn(position)));
+    return located.selectColumns(
+        Operator.mergeColumns(input.root().listColumns(), List.of(tieBreaker)), items);
+  }
+
+  /** Returns a broadcast of one row with the first two arguments of {@link RangeFunction}. */
+  private Subplan chooseBounds(
+      ExchangePlanner exchanges, Subplan rows, Expression key, long maximumRangeCount) {
+    ExpressionFactory factory = context.factory();
+    String bound = factory.createColumn();
+    Subplan pruned = pruneColumns(rows, key.getColumns());
+    String priority = factory.createColumn();
+    Subplan sample =
+        Subplans.addColumns(pruned, Map.of(priority, Expression.of("random()").markVolatile()));
+    List<SortKey> randomOrder = List.of(new SortKey(priority, false, false));
+    sample =
+        sample
+            .addOperator(new Sort(sample.root(), randomOrder, SAMPLE_COUNT_PER_BATCH, 0))
+            .selectColumns(
+                List.of(priority),
+                Map.of(bound, Expression.of("hex(%s)[:" + MAXIMUM_BOUND_LENGTH + "]", key)));
+    Subplan samples = exchanges.exchangeRows(sample, ReadMode.WHOLE, List.of());
+    samples =
+        samples.addOperator(
+            new Sort(samples.root(), randomOrder, SAMPLE_COUNT_PER_RANGE * maximumRangeCount, 0));
+    String number = factory.createColumn();
+    Subplan selected =
+        Subplans.filterRows(
+            Subplans.addWindow(
+                samples,
+                List.of(),
+                Map.of(number, Expression.of("row_number() OVER (ORDER BY %s)", ofColumn(bound)))),
+            Expression.of("%s %% " + SAMPLE_COUNT_PER_RANGE + " = 0", ofColumn(number)));
+    String list = factory.createColumn();
+    AggregateCall call =
+        new AggregateCall(
+            "string_agg", List.of(ofColumn(bound)), false, List.of(ofColumn(bound)), null, false);
+    Expression text = Expression.of("coalesce(%s, '')", ofColumn(list));
+    Map<String, Expression> items = new LinkedHashMap<>();
+    items.put(factory.createColumn(), text);
+    items.put(factory.createColumn(), Expression.of("sha256(%s)", text));
+    return exchanges.exchangeRows(
+        selected
+            .addOperator(new Aggregate(selected.root(), List.of(), Map.of(list, call), List.of()))
+            .selectColumns(List.of(), items),
+        ReadMode.WHOLE,
+        List.of());
+  }
+
+  /** Returns a subplan of only {@code columns}, whose scans fetch only what those need. */
+  private static Subplan pruneColumns(Subplan rows, Set<String> columns) {
+    Operator root = ColumnPruner.pruneColumns(rows.root(), columns);
+    return rows.withRoot(root)
+        .fixDivision(
+            source ->
+                source instanceof Source.InputScan scan && scan.division() == null
+                    ? scan.withColumns(ColumnPruner.listScannedColumns(root, scan.viewName()))
+                    : source);
+  }
+}

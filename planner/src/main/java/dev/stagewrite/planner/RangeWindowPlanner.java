@@ -1,0 +1,248 @@
+package dev.stagewrite.planner;
+
+import static dev.stagewrite.sql.relation.Expression.ofColumn;
+
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.sql.relation.Aggregate;
+import dev.stagewrite.sql.relation.AggregateCall;
+import dev.stagewrite.sql.relation.Expression;
+import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.relation.Operator;
+import dev.stagewrite.sql.relation.Window;
+import dev.stagewrite.sql.relation.WindowCall;
+import dev.stagewrite.sql.syntax.OrderKey;
+import dev.stagewrite.sql.syntax.Over;
+import dev.stagewrite.sql.syntax.Over.BoundaryType;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Divides the partitions of a window into {@link OrderRanges}. A call with a bounded reach gets
+ * copies of the rows beside its range, and the others get {@link RangeTotals}.
+ */
+final class RangeWindowPlanner {
+  /** One batch reads the rows at the borders of all ranges of a partition. */
+  private static final long MAXIMUM_BORDER_ROW_COUNT = 20_000_000;
+
+  private final PlanningContext context;
+  private final ExpressionFactory factory;
+  private final ExchangePlanner exchanges;
+
+  RangeWindowPlanner(PlanningContext context, ExchangePlanner exchanges) {
+    this.context = context;
+    this.factory = context.factory();
+    this.exchanges = exchanges;
+  }
+
+  /** Returns whether ranges can divide {@code call}, which is one of those of {@code window}. */
+  boolean isDivisible(Window window, Expression call, Subplan input) {
+    return !call.isVolatile()
+        && window.inputOrder().isEmpty()
+        && WindowCall.find(call)
+            // Without keys and an order, a call reads the order of the input.
+            .filter(
+                found ->
+                    !window.keys().isEmpty()
+                        || !found.over().orderKeys().isEmpty()
+                        || Window.isPartitionAggregate(call))
+            .filter(
+                found ->
+                    WindowReach.find(found).isPresent()
+                        || RangeTotals.isSupported(found, describeValues(input)))
+            .isPresent();
+  }
+
+  private Function<SqlExpression, SqlType> describeValues(Subplan rows) {
+    return value -> Subplans.describeValue(context, rows, factory.createExpression(value));
+  }
+
+  /** Returns {@code window} over {@code input}. All its calls must be divisible. */
+  Subplan planWindow(Window window, Subplan input) {
+    List<OrderKey> firstOrder =
+        window.calls().values().stream()
+            .filter(call -> !Window.isPartitionAggregate(call))
+            .map(call -> WindowCall.find(call).orElseThrow().over().orderKeys())
+            .findFirst()
+            .orElse(List.of());
+    Map<List<OrderKey>, Map<String, WindowCall>> callsByOrder = new LinkedHashMap<>();
+    window
+        .calls()
+        .forEach(
+            (column, expression) -> {
+              WindowCall call = WindowCall.find(expression).orElseThrow();
+              // Ranges of any order serve an aggregate of the whole partition.
+              boolean isWhole = Window.isPartitionAggregate(expression);
+              callsByOrder
+                  .computeIfAbsent(
+                      isWhole ? firstOrder : call.over().orderKeys(),
+                      unused -> new LinkedHashMap<>())
+                  .put(column, isWhole ? extendFrame(call) : call);
+            });
+    Subplan rows = input;
+    for (Map.Entry<List<OrderKey>, Map<String, WindowCall>> entry : callsByOrder.entrySet()) {
+      rows =
+          planCalls(OrderRanges.of(context, window.keys(), entry.getKey()), entry.getValue(), rows);
+    }
+    return rows;
+  }
+
+  private static WindowCall extendFrame(WindowCall window) {
+    Over over = window.over();
+    Over.Bound end = new Over.Bound(BoundaryType.UNBOUNDED_FOLLOWING, null);
+    return WindowCall.of(
+        window
+            .call()
+            .withOver(
+                new Over(
+                    List.of(),
+                    List.of(),
+                    over.start(),
+                    end,
+                    over.exclusion(),
+                    over.ignoresNulls())));
+  }
+
+  private Subplan planCalls(OrderRanges ranges, Map<String, WindowCall> calls, Subplan input) {
+    // Several batches see the rows at a border, and must agree on the order of peers.
+    boolean breaksTies =
+        calls.values().stream()
+            .anyMatch(
+                call -> WindowReach.find(call).isPresent() || RangeTotals.selectsRow(call.call()));
+    RangeTotals totals =
+        new RangeTotals(
+            ranges, breaksTies ? ranges.listTotalOrder() : ranges.orders(), describeValues(input));
+    Map<String, Expression> boundedCalls = new LinkedHashMap<>();
+    Map<String, Expression> results = new LinkedHashMap<>();
+    WindowReach reach = WindowReach.NONE;
+    for (Map.Entry<String, WindowCall> entry : calls.entrySet()) {
+      Optional<WindowReach> found = WindowReach.find(entry.getValue());
+      if (found.isPresent()) {
+        reach = reach.mergeWith(found.get());
+        boundedCalls.put(
+            entry.getKey(), ranges.restrictCall(entry.getValue(), ranges.listTotalOrder()));
+      } else {
+        results.put(entry.getKey(), totals.rewriteCall(entry.getValue()));
+      }
+    }
+    Subplan located =
+        ranges.assignRanges(
+            exchanges,
+            input,
+            Math.min(
+                OrderRanges.MAXIMUM_RANGE_COUNT,
+                MAXIMUM_BORDER_ROW_COUNT / (reach.countRows() + 1)));
+    List<String> columns = new ArrayList<>(located.root().listColumns());
+    columns.removeIf(column -> !breaksTies && column.equals(ranges.tieBreaker()));
+    Subplan rangeRows =
+        exchanges.exchangeRows(
+            located.selectColumns(columns, Map.of()),
+            ReadMode.PARTITIONED,
+            List.of(ranges.range()));
+    Subplan rows =
+        reach.countRows() == 0
+            ? Subplans.addWindow(rangeRows, ranges.listRangeKeys(), boundedCalls)
+            : addBoundedCalls(ranges, rangeRows, boundedCalls, reach);
+    return totals
+        .addValues(exchanges, rows, rangeRows)
+        .selectColumns(
+            Operator.mergeColumns(input.root().listColumns(), boundedCalls.keySet()), results);
+  }
+
+  private Subplan addBoundedCalls(
+      OrderRanges ranges, Subplan rows, Map<String, Expression> calls, WindowReach reach) {
+    String isCopy = factory.createColumn();
+    Subplan copies =
+        copyBorderRows(
+            ranges,
+            rows.selectColumns(List.copyOf(Expression.listColumns(calls.values())), Map.of()),
+            reach);
+    Subplan extended =
+        Subplans.concatenateRows(
+            List.of(rows, Subplans.addColumns(copies, Map.of(isCopy, Expression.of("true")))),
+            Operator.mergeColumns(rows.root().listColumns(), List.of(isCopy)));
+    return Subplans.filterRows(
+        Subplans.addWindow(extended, ranges.listRangeKeys(), calls),
+        Expression.of("%s IS NULL", ofColumn(isCopy)));
+  }
+
+  /**
+   * Returns the rows that each range reads of other ranges, with its index. Among the first and
+   * last rows of all ranges, those beside a range are the same as among all rows, even if a range
+   * has fewer rows than the reach.
+   */
+  private Subplan copyBorderRows(OrderRanges ranges, Subplan rows, WindowReach reach) {
+    Subplan borders = ranges.groupPartitions(exchanges, selectBorderRows(ranges, rows, reach));
+    Expression range = ofColumn(ranges.range());
+    String firstRange = factory.createColumn();
+    String lastRange = factory.createColumn();
+    String target = factory.createColumn();
+    String frame =
+        " ROWS BETWEEN %s PRECEDING AND %s FOLLOWING"
+            .formatted(reach.followingCount(), reach.precedingCount());
+    List<Expression> terms = ranges.createTerms(ranges.listTotalOrder());
+    Map<String, Expression> calls = new LinkedHashMap<>();
+    calls.put(
+        firstRange,
+        RangeTotals.formatCall(
+            Expression.of("first_value(%s)", range), ranges.keys(), terms, frame));
+    calls.put(
+        lastRange,
+        RangeTotals.formatCall(
+            Expression.of("last_value(%s)", range), ranges.keys(), terms, frame));
+    Subplan copies =
+        Subplans.filterRows(
+            Subplans.addColumns(
+                Subplans.addWindow(borders, ranges.keys(), calls),
+                Map.of(
+                    target,
+                    factory.createExpression(
+                        factory.parseExpression(
+                            "unnest(generate_series(%s, %s))".formatted(firstRange, lastRange))))),
+            Expression.of("%s <> %s", ofColumn(target), range));
+    List<String> columns = new ArrayList<>(rows.root().listColumns());
+    columns.remove(ranges.range());
+    return exchanges.exchangeRows(
+        copies
+            .selectColumns(Operator.mergeColumns(columns, List.of(target)), Map.of())
+            .selectColumns(
+                columns,
+                Map.of(ranges.range(), Expression.of("CAST(%s AS INTEGER)", ofColumn(target)))),
+        ReadMode.PARTITIONED,
+        List.of(ranges.range()));
+  }
+
+  /** Finds the first and last rows of each range by heaps, which cost far less than a sort. */
+  private Subplan selectBorderRows(OrderRanges ranges, Subplan rows, WindowReach reach) {
+    Expression key = ranges.createSortKey(ranges.listTotalOrder());
+    Map<String, AggregateCall> heaps = new LinkedHashMap<>();
+    Map<String, Expression> limits = new LinkedHashMap<>();
+    Expression condition = Expression.of("false");
+    for (boolean isFirst : List.of(true, false)) {
+      long count = isFirst ? reach.followingCount() : reach.precedingCount();
+      if (count > 0) {
+        String heap = factory.createColumn();
+        String limit = factory.createColumn();
+        List<Expression> arguments = List.of(key, Expression.of(Long.toString(count)));
+        heaps.put(
+            heap,
+            new AggregateCall(isFirst ? "min" : "max", arguments, false, List.of(), null, false));
+        limits.put(limit, Expression.of("%s[-1]", ofColumn(heap)));
+        condition =
+            Expression.of(
+                "(%s OR %s " + (isFirst ? "<=" : ">=") + " %s)", condition, key, ofColumn(limit));
+      }
+    }
+    List<String> keys = ranges.listRangeKeys();
+    Subplan groups =
+        rows.addOperator(new Aggregate(rows.root(), keys, heaps, List.of()))
+            .selectColumns(keys, limits);
+    return Subplans.filterRows(Subplans.joinGroups(context, rows, groups, keys), condition)
+        .selectColumns(rows.root().listColumns(), Map.of());
+  }
+}

@@ -1,0 +1,210 @@
+package dev.stagewrite.planner;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.engine.RangeFunction;
+import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.JobStages;
+import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.StageDecision;
+import dev.stagewrite.plan.StagePlan;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares jobs over hot keys with one DuckDB. A limit of one byte for a single batch gives every
+ * stage its plan for hot keys. The property {@code stagewrite.hot-key-rounds} adds random queries.
+ */
+class HotKeyTest {
+  private static final int SLOT_COUNT = 12;
+  private static final int ROUND_COUNT = Integer.getInteger("stagewrite.hot-key-rounds", 3);
+  private static final List<String> KEYS = List.of("hot", "nulls", "few", "text", "hot, nulls");
+  private static final List<String> PEER_ORDERS =
+      List.of("day", "f DESC", "s NULLS FIRST, day DESC", "amount", "day // 100");
+  private static final List<String> PEER_CALLS =
+      List.of(
+          "rank() OVER (#)",
+          "dense_rank() OVER (#)",
+          "percent_rank() OVER (#)",
+          "cume_dist() OVER (#)",
+          "sum(amount) OVER (#)",
+          "avg(amount) OVER (#)",
+          "avg(id * 7919) FILTER (day > 1) OVER (#)",
+          "max(f) OVER (# RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+          "count(s) OVER (# RANGE CURRENT ROW)",
+          "min(s) OVER (# GROUPS UNBOUNDED PRECEDING)",
+          "bool_or(id % 500 = 0) OVER (#)",
+          "count(*) OVER (# ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)");
+  private static final List<String> ROW_CALLS =
+      List.of(
+          "row_number() OVER (#)",
+          "ntile(7) OVER (#)",
+          "lag(amount) OVER (#)",
+          "lead(s, 40, 'none') OVER (#)",
+          "lag(id, -2, day) OVER (#)",
+          "sum(amount) OVER (# ROWS BETWEEN 5 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW)",
+          "median(id) OVER (# ROWS BETWEEN 300 PRECEDING AND 3 PRECEDING)",
+          "sum(amount) OVER (# ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)",
+          "count(f) OVER (# ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)",
+          "first_value(amount) OVER (#)",
+          "last_value(nullif(id % 50 = 0, false)::INTEGER * id IGNORE NULLS) OVER (#)",
+          "last_value(s) OVER (# ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)");
+
+  private static QueryFixture fixture;
+
+  @BeforeAll
+  static void createInputs(@TempDir Path directory) throws SQLException {
+    fixture = new QueryFixture(directory);
+    fixture.addInput(
+        "e",
+        """
+        SELECT i * 7919 % 3001 AS id, (hash(i) % 1500)::BIGINT AS uniform,
+          CASE WHEN hash(i, 1) % 10 < 4 THEN 7 ELSE uniform END AS hot,
+          CASE WHEN hash(i, 2) % 10 >= 4 THEN uniform END AS nulls,
+          i % 3 AS few, 'key ' || hot AS text, (hash(i, 3) % 4)::INTEGER AS day,
+          ['a', 'A', 'a long text of many bytes', NULL][1 + i % 4] AS s,
+          CASE WHEN i % 11 > 0 THEN ((hash(i, 4) % 2000)::INTEGER / 4 - 300)::DECIMAL(9, 2) END AS amount,
+          ['0.0', '-0.0', 'nan', '-inf', '0.5', NULL][1 + i % 6]::DOUBLE AS f
+        FROM range(3000) r(i)""",
+        4);
+    fixture.addInput(
+        "d",
+        "SELECT nullif(i * 13 % 1201, 5) // 2 * 7 % 1600 AS k, (i % 5)::INTEGER AS n FROM range(1201) r(i)",
+        2);
+  }
+
+  @AfterAll
+  static void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, k, n FROM d LEFT JOIN e ON k = hot",
+        "SELECT id, k, n FROM d FULL JOIN e ON k = hot AND n > day",
+        "SELECT a.id, b.id AS other FROM e a FULL JOIN e b ON a.nulls = b.nulls",
+        "SELECT k, count(*) AS c, sum(amount) AS total FROM d JOIN e ON k = hot GROUP BY k",
+        "SELECT nulls, count(n) AS c, median(id) AS m FROM e LEFT JOIN d ON k = nulls GROUP BY 1",
+        "FROM d SEMI JOIN e ON k = hot",
+        "FROM d ANTI JOIN e ON k = hot AND id < n * 2",
+        "SELECT id FROM e a SEMI JOIN e b ON a.hot = b.hot AND b.id = a.id + 1 - b.day * a.day",
+        "SELECT id, nulls IN (SELECT k FROM d) AS m FROM e",
+        "SELECT a.id, hot IN (SELECT id % 9 * (hot % 8) FROM e UNION ALL SELECT hot + 0 * id FROM e WHERE day > 0) AS m FROM e a",
+        "SELECT id, a.n, b.n AS m, rank() OVER (PARTITION BY hot ORDER BY id) AS r FROM e JOIN d a ON a.k = hot JOIN d b ON b.k = hot",
+        "SELECT id FROM e QUALIFY row_number() OVER (PARTITION BY hot ORDER BY day, id) = 1",
+        "FROM e QUALIFY row_number() OVER (PARTITION BY hot, nulls IS NULL AND hot <> 7, id * (hot <> 7)::INTEGER ORDER BY day, id) = 1",
+        "FROM e QUALIFY rank() OVER (PARTITION BY nulls ORDER BY amount) = 1",
+        "SELECT id FROM e QUALIFY dense_rank() OVER (PARTITION BY hot ORDER BY amount) <= 3",
+        "SELECT DISTINCT ON (hot) hot, id FROM e ORDER BY hot, amount, id",
+        "SELECT id, sum(amount) OVER w AS a, median(id) OVER w AS b FROM e WINDOW w AS (PARTITION BY hot)",
+        "SELECT hot, row_number() OVER (PARTITION BY hot) AS r FROM e",
+        "SELECT hot, day, lag(day) OVER w AS a, lead(day, 3) OVER w AS b, row_number() OVER w AS r FROM e WINDOW w AS (PARTITION BY hot ORDER BY day)",
+        "SELECT id, rank() OVER (PARTITION BY hot ORDER BY amount) AS r FROM e ORDER BY r",
+        "SELECT nulls, count(DISTINCT id) AS a, count(DISTINCT s) AS b, max(f) AS c FROM e GROUP BY 1",
+        "SELECT hot, median(id) AS a, quantile_cont(id, [0.1, 0.37, 1]) AS b, quantile_disc(id, 0.3) AS c, quantile_disc(id, -0.3::DOUBLE) AS d, count(*) AS n FROM e GROUP BY 1",
+        "SELECT nulls, median(amount * 2) AS a, quantile_cont(amount * 4, 0.25) AS c, median(s) FILTER (day > 0) AS b FROM e GROUP BY 1",
+        "SELECT few, median(DATE '2027-01-01' + id::INTEGER) AS a, quantile_cont(id, -0.31) AS b, count(DISTINCT day) AS n FROM e GROUP BY 1"
+      })
+  void dividesHotKeys(String sql) {
+    assertThat(listHotStages(runQuery(sql, 1))).as("%s", sql).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, lag(amount, 2) OVER w AS a, avg(day) OVER (w ROWS 6 PRECEDING) AS b, median(day) OVER () AS c FROM e WINDOW w AS (ORDER BY f, id)",
+        "SELECT median(f) AS a, quantile_cont(id, 0.99) AS b, quantile_disc(id, [0, 0.5]) AS c, sum(id) AS d FROM e",
+        "SELECT median(id) AS a, quantile_disc(id, [0.1]) AS b FROM e WHERE id % 5000 = 4000"
+      })
+  void dividesWindowsAndQuantilesWithoutKeys(String sql) {
+    assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
+        .anyMatch(stage -> stage.sql().contains(RangeFunction.NAME));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, rank() OVER (PARTITION BY uniform ORDER BY id) AS r FROM e",
+        "SELECT id, n FROM e LEFT JOIN d ON k = hot",
+        "SELECT a.id, b.id AS other FROM e a JOIN e b USING (nulls)"
+      })
+  void runsNoFurtherBatchWithoutAnUndividedKey(String sql) {
+    Job job = runQuery(sql, 1);
+    assertThat(QueryPlan.of(job).stages()).anyMatch(StagePlan::servesHotKeys);
+    assertThat(listHotStages(job)).isEmpty();
+  }
+
+  @Test
+  void keepsBatchesNearTheirMedianSize() {
+    Job job =
+        runQuery("SELECT id, s, sum(id) OVER (PARTITION BY hot ORDER BY id) AS total FROM e", 1);
+    StageDecision last = listHotStages(job).get(listHotStages(job).size() - 1);
+    long[] sizes =
+        last.listExchangeBatches().stream()
+            .mapToLong(BatchDescription::sumSizeBytes)
+            .sorted()
+            .toArray();
+    assertThat(sizes[sizes.length - 1]).isLessThan(3 * sizes[sizes.length / 2]);
+  }
+
+  @Test
+  void computesRandomWindowsAsOneMachineDoes() {
+    for (int seed = 0; seed < ROUND_COUNT; seed++) {
+      Random random = new Random(seed * 7919L);
+      String keys = seed % 6 == 5 ? "" : "PARTITION BY " + chooseItem(random, KEYS);
+      String order = keys + " ORDER BY " + chooseItem(random, PEER_ORDERS);
+      StringJoiner items = new StringJoiner(", ", "SELECT id, ", " FROM e");
+      for (int index = 0; index < 8; index++) {
+        items.add(
+            (index % 2 == 0
+                    ? chooseItem(random, PEER_CALLS).replace("#", order)
+                    : chooseItem(random, ROW_CALLS).replace("#", order + ", id"))
+                + " AS c"
+                + index);
+      }
+      Job job = runQuery(items.toString(), seed);
+      assertThat(QueryPlan.of(job).stages())
+          .as("%s", items)
+          .anyMatch(stage -> stage.sql().contains(RangeFunction.NAME));
+    }
+  }
+
+  private static String chooseItem(Random random, List<String> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  private static Job runQuery(String sql, long seed) {
+    QueryPlanner planner = new QueryPlanner(fixture.getEnvironment(), SLOT_COUNT, 1);
+    Job job =
+        requireNonNull(
+            planner.openJob(fixture.createRequest(sql).withBroadcastLimitBytes(0L)).job());
+    fixture.runJob(job, seed);
+    fixture.assertSameRows(job.getTable(), sql);
+    return job;
+  }
+
+  /** Returns the stages whose records have hot parts. */
+  private static List<StageDecision> listHotStages(Job job) {
+    JobStages stages = new JobStages(job);
+    return IntStream.range(0, stages.getPlan().stages().size())
+        .mapToObj(stages::readDecision)
+        .filter(
+            decision ->
+                decision.plan().hotKeys() != null
+                    && !decision.plan().hotKeys().hotParts().isEmpty())
+        .toList();
+  }
+}
