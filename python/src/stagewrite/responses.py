@@ -37,6 +37,13 @@ class JobKey(_Response):
     job_id: str
 
 
+class RefreshReport(_Response):
+    """How an incremental job computes its version, and why."""
+
+    method: Literal["FULL", "INCREMENTAL", "UNCHANGED"]
+    reason: str
+
+
 class CommitResult(_Response):
     """A published version, and the rows and files that its job added."""
 
@@ -46,6 +53,7 @@ class CommitResult(_Response):
     file_count: int
     size_bytes: int
     removed_row_count: int | None = None
+    refresh: RefreshReport | None = None
 
 
 class StageProgress(_Response):
@@ -102,6 +110,7 @@ class QueryExplanation(_Response):
     """The part of a query's plan that decides whether it can be published twice."""
 
     reads_table: bool = False
+    refresh: RefreshReport | None = None
 
 
 class BatchProfile(_Response):

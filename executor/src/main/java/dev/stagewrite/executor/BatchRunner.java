@@ -19,6 +19,7 @@ import dev.stagewrite.plan.PositionSink;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.RemovalSink;
 import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.plan.TableSink;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -234,6 +235,9 @@ public final class BatchRunner implements AutoCloseable {
           plan,
           new InputFetcher(job.getTable().getEnvironment(), scratchRoot)
               .withCancellationCheck(checkCancellation));
+    }
+    if (stage.sink() instanceof StateSink) {
+      return new StateOutput(job, job.startAttempt(task.batchIndex()), stage);
     }
     if (stage.sink() instanceof PositionSink) {
       return new PositionOutput(job.startAttempt(task.batchIndex()), stage);

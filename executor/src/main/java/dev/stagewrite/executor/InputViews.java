@@ -6,6 +6,7 @@ import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.FetchedInput;
 import dev.stagewrite.input.fetch.InputFetcher;
+import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.plan.ScanSource;
 import java.util.Collection;
 import java.util.List;
@@ -27,7 +28,21 @@ final class InputViews {
             .filter(column -> scan.columns().isEmpty() || scan.columns().contains(column.name()))
             .toList();
     return fetcher.fetchInput(
-        input.withColumns(columns).withFilters(scan.filters()).withFiles(files), scan.columns());
+        input
+            .withColumns(columns)
+            .withFilters(scan.filters())
+            .withFiles(selectFiles(input, scan, files)),
+        scan.columns());
+  }
+
+  /** Text files have no bounds, but the filters of joins can exclude their directories. */
+  private static List<InputFile> selectFiles(
+      PinnedInput input, ScanSource scan, List<InputFile> files) {
+    if (input.textFormat() == null) {
+      return files;
+    }
+    RowPredicate predicate = RowPredicate.parseFilters(scan.filters(), input.columns());
+    return files.stream().filter(file -> predicate.mayMatch(file::getPartitionRange)).toList();
   }
 
   /**

@@ -112,9 +112,7 @@ final class SourceFetcher implements AutoCloseable {
     ScanSource scan = (ScanSource) source;
     PinnedInput input = plan.getInput(scan.inputName());
     InputFetcher fetcher = inputFetcher.withCancellationCheck(checkCancellation);
-    if (scan.mode() == ReadMode.WHOLE) {
-      return new WholeScan(fetcher, input, scan);
-    }
+
     List<InputFilter> filters = new ArrayList<>(scan.filters());
     for (JoinFilter filter : scan.joinFilters()) {
       filters.addAll(
@@ -122,6 +120,9 @@ final class SourceFetcher implements AutoCloseable {
               filter,
               filter.sources().stream().map(keys -> fetchShared(keys, checkCancellation)).toList(),
               checkCancellation));
+    }
+    if (scan.mode() == ReadMode.WHOLE) {
+      return new WholeScan(fetcher, input, scan.withFilters(filters));
     }
     return new SplitScan(
         fetcher,

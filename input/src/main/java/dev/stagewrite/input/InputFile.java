@@ -3,6 +3,8 @@ package dev.stagewrite.input;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.parquet.predicate.ValueRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -173,6 +175,16 @@ public record InputFile(
         deletes,
         crc32c,
         rowCount);
+  }
+
+  /**
+   * Returns the values of a column that the file does not store, as far as its partition shows
+   * them.
+   */
+  public ValueRange getPartitionRange(Column column) {
+    return partitionValues.containsKey(column.name())
+        ? ValueRange.ofConstant(column.type(), partitionValues.get(column.name()))
+        : ValueRange.UNKNOWN;
   }
 
   /** Returns the size of the byte range, or else of the file. */

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = TableSink.class, name = "table"),
   @JsonSubTypes.Type(value = ExchangeSink.class, name = "exchange"),
   @JsonSubTypes.Type(value = RemovalSink.class, name = "removal"),
-  @JsonSubTypes.Type(value = PositionSink.class, name = "positions")
+  @JsonSubTypes.Type(value = PositionSink.class, name = "positions"),
+  @JsonSubTypes.Type(value = StateSink.class, name = "state")
 })
-public sealed interface StageSink permits TableSink, ExchangeSink, RemovalSink, PositionSink {}
+public sealed interface StageSink
+    permits TableSink, ExchangeSink, RemovalSink, PositionSink, StateSink {}

@@ -50,7 +50,9 @@ public record StageSummary(
                     : " of " + exchange.partitionCount() + " partitions")
             : stage.sink() instanceof RemovalSink
                 ? "removed rows"
-                : stage.sink() instanceof PositionSink ? "positions" : "table";
+                : stage.sink() instanceof PositionSink
+                    ? "positions"
+                    : stage.sink() instanceof StateSink ? "partial aggregates" : "table";
     return new StageSummary(
         index,
         stage.description(),

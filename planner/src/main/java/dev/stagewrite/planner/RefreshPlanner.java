@@ -2,24 +2,19 @@ package dev.stagewrite.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
-import dev.stagewrite.core.job.RefreshReport;
-import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.job.RefreshReport.Method;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.input.PinnedInput;
-import dev.stagewrite.plan.InputReport;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.Session;
 import dev.stagewrite.plan.StageKind;
-import dev.stagewrite.planner.adaptive.StageGraph;
 import dev.stagewrite.planner.correction.BaseVersion;
-import dev.stagewrite.planner.correction.RowChangePlanner;
-import dev.stagewrite.planner.correction.RowSelector;
 import dev.stagewrite.planner.refresh.Clustering;
 import dev.stagewrite.planner.refresh.ColumnTypes;
 import dev.stagewrite.planner.refresh.FileChanges;
@@ -30,6 +25,8 @@ import dev.stagewrite.planner.refresh.RefreshInput;
 import dev.stagewrite.planner.refresh.RefreshPlan;
 import dev.stagewrite.planner.refresh.RefreshRecord;
 import dev.stagewrite.planner.refresh.RefreshableQuery;
+import dev.stagewrite.planner.refresh.StatePlan;
+import dev.stagewrite.planner.refresh.StoredAggregate;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.Compaction;
@@ -48,9 +45,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,10 +130,15 @@ final class RefreshPlanner {
 
   /** Returns the refresh of {@code head}, or else {@code full} with the reason. */
   JobDefinition defineJob(JobDefinition full, Optional<TableHead> head) {
+    RefreshJobs jobs = new RefreshJobs(table, getFullRun(), full);
     RefreshRecord record = createRecord(full);
     try {
-      TableHead base = head.orElseThrow(() -> new FullRunException("The table does not exist yet"));
-      return planRefresh(full, base, record);
+      RefreshBase base = RefreshBase.find(table, head);
+      base.checkContinuation(record, full.definition());
+      if (full.readsTable()) {
+        throw new FullRunException("The query reads its own table");
+      }
+      return planRefresh(jobs, base, record);
     } catch (FullRunException e) {
       if (request.incremental() == IncrementalMode.REQUIRED
           && head.filter(found -> found.metadata().currentSnapshot() != null).isPresent()) {
@@ -145,13 +146,27 @@ final class RefreshPlanner {
             "--incremental=required, but table %s must be recomputed in full. %s. To allow that once, pass --incremental",
             request.table(), e.getReason());
       }
-      return addReport(full, record, new RefreshReport(RefreshReport.Method.FULL, e.getReason()));
+      return planFirstState(jobs, record, full.definition(), e.getReason())
+          .orElseGet(
+              () -> RefreshJobs.addReport(full, record.toAttachment(), Method.FULL, e.getReason()));
     }
+  }
+
+  private GraphRequest getFullRun() {
+    return requireNonNull(fullRun);
+  }
+
+  private Relation getRelation() {
+    if (relation == null) {
+      throw new FullRunException("The query cannot be divided into query stages");
+    }
+    RefreshableQuery.checkRepeatable(relation);
+    return relation;
   }
 
   private RefreshRecord createRecord(JobDefinition full) {
     QueryPlan plan = QueryPlan.parsePlan(full.producer());
-    Map<String, PlanningInput> inputs = requireNonNull(fullRun).context().inputs();
+    Map<String, PlanningInput> inputs = getFullRun().context().inputs();
     Map<String, Long> snapshotIds = new TreeMap<>();
     Map<String, Set<String>> columnsRead = new TreeMap<>();
     inputs.forEach(
@@ -170,95 +185,205 @@ final class RefreshPlanner {
         inputs.values().stream().map(PlanningInput::allFiles).toList(),
         snapshotIds,
         columnsRead,
-        breaksTies);
+        breaksTies,
+        null);
   }
 
-  private JobDefinition planRefresh(JobDefinition full, TableHead head, RefreshRecord record) {
-    GraphRequest run = requireNonNull(fullRun);
-    RefreshRecord previous = RefreshBase.readRecord(table, head);
-    RefreshBase.checkContinuation(previous, record, head, full.definition());
-    if (full.readsTable()) {
-      throw new FullRunException("The query reads its own table");
-    }
-    if (relation == null) {
-      throw new FullRunException("The query cannot be divided into query stages");
-    }
-    RefreshableQuery.checkRepeatable(relation);
-    Map<String, RefreshInput> inputs = new TreeMap<>();
-    run.context()
-        .inputs()
-        .forEach((name, input) -> inputs.put(name, compareInput(run.context(), input, previous)));
+  private JobDefinition planRefresh(RefreshJobs jobs, RefreshBase base, RefreshRecord record) {
+    PlanningContext context = getFullRun().context();
+    Relation original = getRelation();
+    RefreshRecord previous = base.record();
+    Map<String, RefreshInput> inputs = compareInputs(input -> compareFiles(input, previous));
+    boolean hasOtherParameters = !previous.sql().equals(record.sql());
     boolean mayHaveOtherConstants =
-        !previous.sql().equals(record.sql()) || CLOCK_PATTERN.matcher(record.sql()).find();
+        hasOtherParameters || CLOCK_PATTERN.matcher(record.sql()).find();
     if (!mayHaveOtherConstants
         && inputs.values().stream().allMatch(input -> input.changes().isIdentical())) {
-      return defineUnchanged(
-          full, head, record.withTieBreaking(previous.breaksTies()), "No input has changed");
+      return defineUnchanged(jobs, base, record, "No input has changed");
     }
-    if (previous.breaksTies() != record.breaksTies()) {
+    RefreshableQuery query = analyzeQuery(context, original, breaksTies);
+    if (!mayHaveOtherConstants
+        && inputs.values().stream().noneMatch(input -> input.changes().hasChangedRows())) {
+      return defineUnchanged(jobs, base, record, "No input has other rows");
+    }
+    String changes = describeChanges(inputs, hasOtherParameters);
+    Optional<StatePlan> statePlan = planStateUpdate(query, base, inputs);
+    if (statePlan.isPresent()) {
+      StatePlan plan = statePlan.get();
+      return RefreshJobs.addReport(
+          jobs.defineAggregation(plan),
+          record.withState(breaksTies, plan.chunks()).toAttachment(),
+          Method.INCREMENTAL,
+          "The rows are computed from stored partial aggregates, and from %s of their input's %s files. %s"
+              .formatted(plan.readFileCount(), plan.countFiles(), changes));
+    }
+    if (previous.breaksTies() != breaksTies) {
       throw new FullRunException("The base version broke the query's ties in another way");
     }
-    RefreshableQuery query = analyzeQuery(run.context(), relation, breaksTies);
-    PinnedInput base = new BaseVersion(table, head).getSource().pinInput(List.of());
+    PinnedInput rows = new BaseVersion(table, base.head()).getSource().pinInput(List.of());
     RefreshPlan plan =
-        new KeyChooser(
-                table.getEnvironment(),
-                run.context().factory(),
-                isUtc(),
+        choosePlan(
                 query,
-                mayHaveOtherConstants ? analyzePreviousQuery(run, previous) : query,
+                mayHaveOtherConstants ? analyzePreviousQuery(getFullRun(), previous) : query,
                 inputs,
-                base)
-            .choosePlan()
+                rows)
             .orElse(null);
     if (plan == null) {
-      return defineUnchanged(full, head, record, "No input has other rows");
+      return defineUnchanged(jobs, base, record, "No input has other rows");
     }
-    String changes =
-        describeChanges(inputs, mayHaveOtherConstants && !previous.sql().equals(record.sql()));
-    String keyColumn = base.columns().get(plan.keyIndex()).name();
+    String keyColumn = rows.columns().get(plan.keyIndex()).name();
     if (plan.costFraction() > MAXIMUM_COST_FRACTION
         && request.incremental() != IncrementalMode.REQUIRED) {
       throw new FullRunException(
           "A full run is cheaper: a refresh by column '%s' would cost about %s%% of it. %s"
               .formatted(keyColumn, Math.round(100 * plan.costFraction()), changes));
     }
-    if (!run.settings().isAdaptive()) {
-      throw new FullRunException(
-          "A refresh decides its batches while it runs, so it needs --adaptive");
-    }
     inputs.forEach(
         (name, input) ->
             input.changes().checkReadable(table.getEnvironment(), record.getInput(name)));
-    return addReport(
-        defineIncremental(full, head, plan, keyColumn),
-        record,
-        new RefreshReport(
-            RefreshReport.Method.INCREMENTAL,
-            "The rows with an affected value of column '%s' are recomputed. %s"
-                .formatted(keyColumn, changes)));
+    return RefreshJobs.addReport(
+        jobs.defineRowChange(base.head(), plan, keyColumn),
+        record.toAttachment(),
+        Method.INCREMENTAL,
+        "The rows with an affected value of column '%s' are recomputed. %s"
+            .formatted(keyColumn, changes));
   }
 
-  private RefreshInput compareInput(
-      PlanningContext context, PlanningInput input, RefreshRecord previous) {
+  /**
+   * The version has the rows of its base, and so also that job's tie-breaking and partial
+   * aggregates.
+   */
+  private static JobDefinition defineUnchanged(
+      RefreshJobs jobs, RefreshBase base, RefreshRecord record, String reason) {
+    Map<String, Payload> attachments =
+        new HashMap<>(
+            record.withState(base.record().breaksTies(), base.record().chunks()).toAttachment());
+    base.readState().ifPresent(state -> attachments.putAll(state.toAttachments()));
+    return RefreshJobs.addReport(
+        jobs.defineUnchanged(base.head()), attachments, Method.UNCHANGED, reason);
+  }
+
+  private Optional<RefreshPlan> choosePlan(
+      RefreshableQuery query,
+      RefreshableQuery previousQuery,
+      Map<String, RefreshInput> inputs,
+      PinnedInput rows) {
+    return new KeyChooser(
+            table.getEnvironment(),
+            getFullRun().context().factory(),
+            query,
+            previousQuery,
+            inputs,
+            rows)
+        .choosePlan();
+  }
+
+  /**
+   * Returns the plan that continues the partial aggregates of {@code base}, if some are still
+   * valid.
+   */
+  private Optional<StatePlan> planStateUpdate(
+      RefreshableQuery query, RefreshBase base, Map<String, RefreshInput> inputs) {
+    PlanningContext context = getFullRun().context();
+    return Optional.ofNullable(base.record().chunks())
+        .flatMap(
+            chunks ->
+                StoredAggregate.find(query, context.factory(), inputs)
+                    .filter(aggregate -> aggregate.canContinue(chunks))
+                    .flatMap(
+                        aggregate ->
+                            base.readState()
+                                .map(
+                                    state ->
+                                        aggregate.planUpdate(context.engine(), chunks, state))))
+        .filter(plan -> plan.readFileCount() < plan.countFiles());
+  }
+
+  /**
+   * Returns a full run that stores partial aggregates, if a refresh by keys would not follow it.
+   */
+  private Optional<JobDefinition> planFirstState(
+      RefreshJobs jobs, RefreshRecord record, TableDefinition definition, String reason) {
+    PlanningContext context = getFullRun().context();
+    try {
+      RefreshableQuery query = analyzeQuery(context, getRelation(), breaksTies);
+      return StoredAggregate.find(
+              query,
+              context.factory(),
+              compareInputs(input -> FileChanges.ofNone(input.allFiles())))
+          .filter(aggregate -> !isCheapByKeys(query, aggregate.getInputName(), definition))
+          .map(aggregate -> aggregate.planRebuild(context.engine()))
+          .map(
+              plan ->
+                  RefreshJobs.addReport(
+                      jobs.defineAggregation(plan),
+                      record.withState(breaksTies, plan.chunks()).toAttachment(),
+                      Method.FULL,
+                      reason + ". This run stores partial aggregates for the next one"));
+    } catch (FullRunException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns whether a refresh by keys would be chosen if {@code inputName} had a few new rows. */
+  private boolean isCheapByKeys(
+      RefreshableQuery query, String inputName, TableDefinition definition) {
+    Map<String, RefreshInput> inputs =
+        compareInputs(
+            input -> {
+              PinnedInput current = input.allFiles();
+              return current.name().equals(inputName)
+                  ? FileChanges.ofTinyAddition(current)
+                  : FileChanges.ofNone(current);
+            });
+    try {
+      return choosePlan(
+              query,
+              query,
+              inputs,
+              PinnedInput.ofIceberg(
+                  PinnedInput.TABLE_NAME, definition.parseSpec().schema(), List.of()))
+          .filter(plan -> plan.costFraction() <= MAXIMUM_COST_FRACTION)
+          .isPresent();
+    } catch (FullRunException e) {
+      return false;
+    }
+  }
+
+  private Map<String, RefreshInput> compareInputs(
+      Function<PlanningInput, FileChanges> compareFiles) {
+    PlanningContext context = getFullRun().context();
+    Map<String, RefreshInput> inputs = new TreeMap<>();
+    context
+        .inputs()
+        .forEach(
+            (name, input) ->
+                inputs.put(
+                    name,
+                    new RefreshInput(
+                        compareFiles.apply(input),
+                        input.estimate(),
+                        new Clustering(table.getEnvironment(), input.allFiles()),
+                        conditions ->
+                            input
+                                .source()
+                                .pinInput(
+                                    PredicateExtractor.extractFilters(
+                                        context.engine(),
+                                        conditions,
+                                        input.allFiles().columns())))));
+    return inputs;
+  }
+
+  private static FileChanges compareFiles(PlanningInput input, RefreshRecord previous) {
     PinnedInput files = input.allFiles();
     Long snapshotId = previous.snapshotIds().get(files.name());
-    return new RefreshInput(
-        FileChanges.of(
-            previous.getInput(files.name()),
-            files,
-            snapshotId != null && input.source() instanceof IcebergSource source
-                ? Compaction.listCompactions(source, snapshotId)
-                : List.of()),
-        input.estimate(),
-        new Clustering(table.getEnvironment(), files),
-        conditions ->
-            input
-                .source()
-                .pinInput(
-                    PredicateExtractor.extractFilters(
-                        context.engine(), conditions, files.columns()))
-                .sumSizeBytes());
+    return FileChanges.of(
+        previous.getInput(files.name()),
+        files,
+        snapshotId != null && input.source() instanceof IcebergSource source
+            ? Compaction.listCompactions(source, snapshotId)
+            : List.of());
   }
 
   /** Binds the query with the parameters and the clock of the base version. */
@@ -301,107 +426,5 @@ final class RefreshPlanner {
           }
         });
     return (hasOtherParameters ? text.add("the parameters") : text).toString();
-  }
-
-  private JobDefinition defineUnchanged(
-      JobDefinition full, TableHead head, RefreshRecord record, String reason) {
-    QueryPlan plan = QueryPlan.parsePlan(full.producer());
-    JobDefinition empty =
-        replaceStages(
-            full,
-            new StageGraph(
-                plan.withStages(List.of())
-                    .withInputs(
-                        plan.inputs(), new InputReport(List.of(), plan.report().warnings())),
-                List.of()));
-    return addReport(
-        RowChangePlanner.defineJob(
-            table, Optional.of(head), WriteMode.REFRESH, empty, new RowSelector.None()),
-        record,
-        new RefreshReport(RefreshReport.Method.UNCHANGED, reason));
-  }
-
-  private JobDefinition defineIncremental(
-      JobDefinition full, TableHead head, RefreshPlan plan, String keyColumn) {
-    GraphRequest run = requireNonNull(fullRun);
-    PlanningContext context = run.context();
-    RefreshSources sources = new RefreshSources(table.getEnvironment(), plan, context.inputs());
-    PlannedGraph graph;
-    try {
-      graph =
-          sources.attachFilters(
-              new GraphPlanner(
-                      new PlanningContext(
-                          context.engine(),
-                          context.statement(),
-                          sources.getInputs(),
-                          context.factory(),
-                          context.divider()),
-                      new PlannerSettings(
-                          run.settings().sizing(),
-                          run.settings().singleBatchLimitBytes(),
-                          true,
-                          null,
-                          null),
-                      run.query())
-                  .planRelation(
-                      run.layout(),
-                      plan.addedRows(),
-                      sources.listSideQueries(),
-                      sources::removeSideSources));
-    } catch (UnsupportedPlanException e) {
-      throw new FullRunException(
-          "The refresh cannot be divided into query stages: " + e.getMessage());
-    }
-    QueryPlan fullPlan = QueryPlan.parsePlan(full.producer());
-    StageGraph stages =
-        StageGraph.of(
-            fullPlan
-                .withStages(graph.stages())
-                .withInputs(
-                    sources.listStoredInputs().stream()
-                        .map(input -> input.allFiles().withFiles(List.of()))
-                        .toList(),
-                    new InputReport(
-                        graph.checkInputs(sources.listStoredInputs()).inputs(),
-                        fullPlan.report().warnings())),
-            graph.batches(),
-            /* isAdaptive= */ true);
-    // The stage graph has inserted merge stages.
-    int[] indexes =
-        IntStream.range(0, stages.stages().size())
-            .filter(index -> stages.plan().stages().get(index).kind() != StageKind.MERGE)
-            .toArray();
-    RowSelector selector =
-        new RowSelector.StageKeys(
-            indexes[sources.getStageIndex(plan.keys())],
-            plan.keys().definition().listColumns(),
-            List.of(keyColumn),
-            Stream.ofNullable(plan.baseFilter())
-                .map(
-                    filter ->
-                        filter.toJoinFilter(indexes[sources.getStageIndex(filter.getRanges())]))
-                .toList());
-    return RowChangePlanner.defineJob(
-        table, Optional.of(head), WriteMode.REFRESH, replaceStages(full, stages), selector);
-  }
-
-  private static JobDefinition replaceStages(JobDefinition job, StageGraph graph) {
-    return job.withStages(graph.stages(), Json.MAPPER.valueToTree(graph.plan()));
-  }
-
-  private static JobDefinition addReport(
-      JobDefinition job, RefreshRecord record, RefreshReport report) {
-    QueryPlan plan = QueryPlan.parsePlan(job.producer());
-    Map<String, Payload> attachments = new HashMap<>(job.attachments());
-    attachments.putAll(record.toAttachment());
-    return replaceStages(
-            job,
-            new StageGraph(
-                plan.withInputs(
-                    plan.inputs(),
-                    new InputReport(plan.report().inputs(), plan.report().warnings(), report)),
-                job.stages()))
-        .withAttachments(attachments);
   }
 }

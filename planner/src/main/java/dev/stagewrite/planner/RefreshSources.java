@@ -11,7 +11,6 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.ValueRange;
 import dev.stagewrite.plan.JoinFilter;
-import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.StageSource;
@@ -19,7 +18,6 @@ import dev.stagewrite.planner.correction.FileListSource;
 import dev.stagewrite.planner.estimate.InputSampler;
 import dev.stagewrite.planner.refresh.DerivedScan;
 import dev.stagewrite.planner.refresh.RangeFilter;
-import dev.stagewrite.planner.refresh.RefreshPlan;
 import dev.stagewrite.planner.source.FileBucket;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.relation.SharedQuery;
@@ -40,7 +38,8 @@ import java.util.stream.Collectors;
  * range filters to the planned stages.
  */
 final class RefreshSources {
-  private final RefreshPlan plan;
+  private final Map<String, DerivedScan> derivedScans;
+  private final List<SharedQuery> lastQueries;
   private final Map<String, PlanningInput> inputs;
   private final Map<String, Integer> stageIndexes = new HashMap<>();
 
@@ -82,31 +81,35 @@ final class RefreshSources {
     }
   }
 
+  /** {@code lastQueries} need a stage after those of all range filters. */
   RefreshSources(
-      Environment environment, RefreshPlan plan, Map<String, PlanningInput> queryInputs) {
-    this.plan = plan;
+      Environment environment,
+      Map<String, DerivedScan> derivedScans,
+      List<SharedQuery> lastQueries,
+      Map<String, PlanningInput> queryInputs) {
+    this.derivedScans = derivedScans;
+    this.lastQueries = lastQueries;
     this.inputs = new TreeMap<>(queryInputs);
-    plan.derivedScans()
-        .forEach(
-            (name, scan) -> {
-              PinnedInput files = scan.files();
-              PlanningInput input =
-                  files == null
-                      ? requireNonNull(queryInputs.get(scan.inputName()))
-                      : inputs.computeIfAbsent(
-                          files.name(),
-                          unused ->
-                              new PlanningInput(
-                                  new FileListSource(files),
-                                  files,
-                                  InputSampler.estimateInput(environment, files)));
-              inputs.put(
-                  name,
-                  new PlanningInput(
-                      new RenamedSource(input.source(), name),
-                      input.allFiles().withName(name),
-                      input.estimate()));
-            });
+    derivedScans.forEach(
+        (name, scan) -> {
+          PinnedInput files = scan.files();
+          PlanningInput input =
+              files == null
+                  ? requireNonNull(queryInputs.get(scan.inputName()))
+                  : inputs.computeIfAbsent(
+                      files.name(),
+                      unused ->
+                          new PlanningInput(
+                              new FileListSource(files),
+                              files,
+                              InputSampler.estimateInput(environment, files)));
+          inputs.put(
+              name,
+              new PlanningInput(
+                  new RenamedSource(input.source(), name),
+                  input.allFiles().withName(name),
+                  input.estimate()));
+        });
   }
 
   /** Returns the inputs for the stage planner. */
@@ -117,7 +120,7 @@ final class RefreshSources {
   /** Returns the inputs of the stored plan. */
   List<PlanningInput> listStoredInputs() {
     return inputs.entrySet().stream()
-        .filter(input -> !plan.derivedScans().containsKey(input.getKey()))
+        .filter(input -> !derivedScans.containsKey(input.getKey()))
         .map(Map.Entry::getValue)
         .toList();
   }
@@ -128,11 +131,10 @@ final class RefreshSources {
    */
   List<SharedQuery> listSideQueries() {
     List<SharedQuery> queries = new ArrayList<>();
-    plan.derivedScans().values().stream()
+    derivedScans.values().stream()
         .filter(scan -> scan.filter() != null)
         .forEach(scan -> queries.add(requireNonNull(scan.filter()).getRanges()));
-    queries.add(plan.keys());
-    Optional.ofNullable(plan.baseFilter()).ifPresent(filter -> queries.add(filter.getRanges()));
+    queries.addAll(lastQueries);
     Set<String> names = new HashSet<>();
     return queries.stream().filter(query -> names.add(query.name())).toList();
   }
@@ -165,10 +167,10 @@ final class RefreshSources {
     List<StageSource> sources = new ArrayList<>();
     Set<StageSource> rangeSources = new LinkedHashSet<>();
     for (StageSource source : stage.sources()) {
-      if (source instanceof ScanSource scan && plan.derivedScans().containsKey(scan.inputName())) {
-        RangeFilter filter = plan.derivedScans().get(scan.inputName()).filter();
+      if (source instanceof ScanSource scan && derivedScans.containsKey(scan.inputName())) {
+        RangeFilter filter = derivedScans.get(scan.inputName()).filter();
         List<JoinFilter> filters = new ArrayList<>(scan.joinFilters());
-        if (filter != null && scan.mode() == ReadMode.SPLIT) {
+        if (filter != null) {
           JoinFilter stored = filter.toJoinFilter(getStageIndex(filter.getRanges()));
           filters.add(stored);
           rangeSources.addAll(stored.sources());
@@ -189,7 +191,7 @@ final class RefreshSources {
   }
 
   private StageSource restoreName(ScanSource scan) {
-    DerivedScan derived = plan.derivedScans().get(scan.inputName());
+    DerivedScan derived = derivedScans.get(scan.inputName());
     return new ScanSource(
             scan.viewName(),
             derived == null ? scan.inputName() : derived.getStoredName(),

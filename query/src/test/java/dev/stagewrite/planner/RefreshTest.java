@@ -20,6 +20,7 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.parquet.ParquetFooter;
+import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.TableVerifier;
@@ -38,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The method that {@code run --incremental} chooses, and the rows that it publishes. */
 class RefreshTest extends RefreshTestBase {
   private static final String TOTALS_SQL =
-      "SELECT shipment, sum(amount) AS total FROM events GROUP BY 1";
+      "SELECT shipment, sum(DISTINCT amount) AS total FROM events GROUP BY 1";
   private static final QueryRequest TOTALS = createRefresh(TOTALS_SQL, "events");
 
   private void appendDays(int firstDay, int endDay) {
@@ -105,8 +106,7 @@ class RefreshTest extends RefreshTestBase {
       })
   void filesBetweenAffectedKeysAreNotRead(String timeZone, String sql) {
     fixture.executeSql("SET TimeZone = " + Sql.quoteLiteral(timeZone));
-    QueryRequest request =
-        createRefresh(sql, "events").withTimeZone(timeZone).withBroadcastLimitBytes(0L);
+    QueryRequest request = createRefresh(sql, "events").withTimeZone(timeZone);
     appendDays(15, 16);
     Location skippedFile = listDataFiles("events").get(0);
     IntStream.of(0, 1, 29, 30).forEach(day -> appendDays(day, day + 1));
@@ -206,7 +206,7 @@ class RefreshTest extends RefreshTestBase {
     QueryRequest request =
         createRefresh(
             "result",
-            "SELECT day, sum(amount)::BIGINT AS total FROM feed GROUP BY 1",
+            "SELECT day, median(amount) AS amount FROM feed GROUP BY 1",
             Map.of("feed", List.of(prefix)));
     BiConsumer<String, String> writeFile =
         (name, text) ->
@@ -231,6 +231,12 @@ class RefreshTest extends RefreshTestBase {
     writeFile.accept("day=1/a.csv", "amount,note\n9,x\n");
     fixture.executeSql("UPDATE feed SET amount = 9 WHERE day = 1");
     assertFullRun(request, "was deleted or overwritten");
+
+    QueryRequest total = request.withSql("SELECT sum(amount)::BIGINT AS total FROM feed");
+    refreshAndCompare(total);
+    fixture.getStore().deleteObjects(List.of(prefix.resolve("day=2/a.csv")));
+    fixture.executeSql("DELETE FROM feed WHERE amount = 6");
+    assertMethod(total, INCREMENTAL);
   }
 
   @Test
@@ -357,6 +363,54 @@ class RefreshTest extends RefreshTestBase {
 
     assertThat(getReport(runRequest(TOTALS)).method()).isEqualTo(INCREMENTAL);
     assertThat(getReport(runRequest(byCustomer)).reason()).startsWith("A full run is cheaper");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) AS row_count, count(*) FILTER (amount > 50) AS large_count, max(event_time) AS last_time FROM events",
+        "SELECT customer, sum(amount) AS total, sum(id)::BIGINT AS id_sum FROM events GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2",
+        "SELECT day, sum(total) OVER (ORDER BY day) AS running FROM (SELECT event_time::DATE AS day, sum(amount) AS total FROM events GROUP BY 1)"
+      })
+  void partialAggregatesServeKeysThatSpanAllHistory(String sql) {
+    QueryRequest request = createRefresh(sql, "events");
+    appendDays(0, 4);
+    assertFullRun(request, "stores partial aggregates");
+    assertMethod(request, UNCHANGED);
+    expireVersions("result", 1);
+
+    appendDays(4, 5);
+    assertThat(refreshAndCompare(request).reason()).contains("from 1 of their input's 5 files");
+    deleteRows("events", "id < 10 OR id = 49");
+    expireVersions("events", 1);
+    assertThat(refreshAndCompare(request).reason()).contains("from 1 of their input's 4 files");
+    assertThat(
+            new TableVerifier(fixture.getEnvironment())
+                .verifyTable(request.table(), null, true)
+                .problems())
+        .isEmpty();
+  }
+
+  @Test
+  void damagedOrOutdatedPartialAggregatesAreRebuilt() {
+    QueryRequest request =
+        createRefresh(
+                "SELECT sum(amount * factor) AS total FROM events JOIN factors USING (customer) WHERE id >= $first::BIGINT",
+                "events",
+                "factors")
+            .withParameters(Map.of("first", "0"));
+    appendDays(0, 3);
+    appendRows("factors", "SELECT 1 AS customer, 2 AS factor");
+    Location state = StateSink.readFile(runRequest(request)).orElseThrow().location();
+    fixture.getStore().putObject(state, Payload.of(new byte[100]), WriteCondition.NONE);
+    appendDays(3, 4);
+    assertFullRun(request, "No result column");
+    appendDays(4, 5);
+    assertMethod(request, INCREMENTAL);
+
+    appendRows("factors", "SELECT 2 AS customer, 3 AS factor");
+    assertMethod(request, FULL);
+    assertMethod(request.withParameters(Map.of("first", "2")), FULL);
   }
 
   @Test

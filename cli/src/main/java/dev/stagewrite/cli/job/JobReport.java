@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.RefreshReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +29,7 @@ record JobReport(
     long fileCount,
     long sizeBytes,
     int replayCount,
+    @Nullable RefreshReport refresh,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
   /**
    * As {@link #awaitReport}, for a job that continues on a cluster if this process is interrupted.
@@ -76,6 +78,7 @@ record JobReport(
         progress.fileCount(),
         progress.sizeBytes(),
         progress.replayCount(),
+        result == null ? null : result.refresh(),
         progress.warnings());
   }
 }

@@ -8,6 +8,7 @@ import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.table.Table;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class ProfileCommand implements Callable<Integer> {
       String jobId,
       String status,
       @Nullable String error,
+      @Nullable RefreshReport refresh,
       String bottleneck,
       double seconds,
       double planningSeconds,
@@ -128,6 +130,7 @@ public final class ProfileCommand implements Callable<Integer> {
                 profile.key().jobId(),
                 profile.phase().name().toLowerCase(Locale.ROOT),
                 profile.failure() == null ? null : profile.failure().message(),
+                profile.result() == null ? null : profile.result().refresh(),
                 profile.bottleneck(),
                 profile.durationMillis() / 1e3,
                 profile.planningMillis() / 1e3,

@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
@@ -108,7 +109,8 @@ final class VersionBuilder {
     CommitResult result =
         totals
             .toResult(job.getId(), version, countRemovedRows(job, ranges, head, balance))
-            .withContentDigest(contentDigest);
+            .withContentDigest(contentDigest)
+            .withRefresh(RefreshReport.findInPlan(job.getPlan()).orElse(null));
     Snapshot parent = CommitBase.getParent(job, head);
     Long parentId =
         parent != null

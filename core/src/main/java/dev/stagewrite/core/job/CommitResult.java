@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     rows are unknown
  * @param contentDigest identifies the added rows, in a form that the producer defines; null unless
  *     it stated one
+ * @param refresh null unless the job is incremental
  */
 public record CommitResult(
     String jobId,
@@ -28,7 +29,8 @@ public record CommitResult(
     long fileCount,
     long sizeBytes,
     @Nullable Long removedRowCount,
-    @Nullable String contentDigest) {
+    @Nullable String contentDigest,
+    @Nullable RefreshReport refresh) {
   // A full overwrite has no parent, so Iceberg's deleted-records does not apply to it.
   private static final String REMOVED_ROW_COUNT_PROPERTY = "stagewrite.removed-row-count";
   private static final String BATCH_COUNT_PROPERTY = "stagewrite.batch-count";
@@ -43,13 +45,35 @@ public record CommitResult(
       long fileCount,
       long sizeBytes,
       @Nullable Long removedRowCount) {
-    this(jobId, version, batchCount, rowCount, fileCount, sizeBytes, removedRowCount, null);
+    this(jobId, version, batchCount, rowCount, fileCount, sizeBytes, removedRowCount, null, null);
   }
 
   /** Returns a copy with {@code digest}. */
   public CommitResult withContentDigest(@Nullable String digest) {
     return new CommitResult(
-        jobId, version, batchCount, rowCount, fileCount, sizeBytes, removedRowCount, digest);
+        jobId,
+        version,
+        batchCount,
+        rowCount,
+        fileCount,
+        sizeBytes,
+        removedRowCount,
+        digest,
+        refresh);
+  }
+
+  /** Returns a copy with {@code report}. */
+  public CommitResult withRefresh(@Nullable RefreshReport report) {
+    return new CommitResult(
+        jobId,
+        version,
+        batchCount,
+        rowCount,
+        fileCount,
+        sizeBytes,
+        removedRowCount,
+        contentDigest,
+        report);
   }
 
   /** Reads the result from the summary of the job's snapshot. */
@@ -64,7 +88,8 @@ public record CommitResult(
         Long.parseLong(property.apply("added-data-files")),
         Long.parseLong(property.apply("added-files-size")),
         removedRowCount == null ? null : Long.valueOf(removedRowCount),
-        snapshot.summary().get(CONTENT_DIGEST_PROPERTY));
+        snapshot.summary().get(CONTENT_DIGEST_PROPERTY),
+        RefreshReport.findInSummary(snapshot.summary()).orElse(null));
   }
 
   /** Reads the result of a job of which {@link TableHead#hasPublished} is true. */
@@ -100,6 +125,9 @@ public record CommitResult(
     }
     if (contentDigest != null) {
       summary.put(CONTENT_DIGEST_PROPERTY, contentDigest);
+    }
+    if (refresh != null) {
+      summary.putAll(refresh.toSummary());
     }
     return summary;
   }

@@ -55,7 +55,7 @@ final class FileSelector {
       RowGroup rowGroup = footer.getMetadata().getRow_groups().get(index);
       if (rowGroup.getNum_rows() > 0
           && file.selectsRowGroup(index, ParquetFooter.getOffset(rowGroup))
-          && mayMatch(rowGroup, fieldsByName)) {
+          && mayMatch(file, rowGroup, fieldsByName)) {
         rowGroupIndexes.add(index);
       }
     }
@@ -150,11 +150,12 @@ final class FileSelector {
     return fieldsByName;
   }
 
-  private boolean mayMatch(RowGroup rowGroup, Map<String, ParquetField> fieldsByName) {
+  private boolean mayMatch(
+      InputFile file, RowGroup rowGroup, Map<String, ParquetField> fieldsByName) {
     return predicate.mayMatch(
         column -> {
           ParquetField field = fieldsByName.get(SqlTypes.foldName(column.name()));
-          return field == null ? ValueRange.UNKNOWN : ValueRange.of(field, rowGroup);
+          return field == null ? file.getPartitionRange(column) : ValueRange.of(field, rowGroup);
         });
   }
 

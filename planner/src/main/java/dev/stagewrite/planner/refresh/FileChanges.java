@@ -76,8 +76,24 @@ public record FileChanges(
                             .equals(removeOffsets(current.files().get(index)))));
   }
 
+  /** Returns the changes of an input that has none. */
+  public static FileChanges ofNone(PinnedInput current) {
+    PinnedInput empty = current.withFiles(List.of());
+    return new FileChanges(current.sumSizeBytes(), empty, empty, true);
+  }
+
+  /** Returns changes that add one byte, for estimates. */
+  public static FileChanges ofTinyAddition(PinnedInput current) {
+    return new FileChanges(
+        current.sumSizeBytes(),
+        current.withFiles(
+            current.files().stream().limit(1).map(file -> file.withByteRange(0, 1)).toList()),
+        current.withFiles(List.of()),
+        false);
+  }
+
   /** A stored file has no offsets. */
-  private static InputFile removeOffsets(InputFile file) {
+  static InputFile removeOffsets(InputFile file) {
     return new InputFile(
         file.location(),
         file.sizeBytes(),

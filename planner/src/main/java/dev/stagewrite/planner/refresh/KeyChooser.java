@@ -32,7 +32,6 @@ public final class KeyChooser {
   public KeyChooser(
       Environment environment,
       ExpressionFactory factory,
-      boolean isUtc,
       RefreshableQuery query,
       RefreshableQuery previousQuery,
       Map<String, RefreshInput> inputs,
@@ -41,10 +40,7 @@ public final class KeyChooser {
     this.movedFilters = new MovedFilters(factory, query.getRelation(), previousQuery.getRelation());
     this.base = base;
     this.baseClustering = new Clustering(environment, base);
-    this.scansFactory =
-        () ->
-            new RefreshScans(
-                factory, query.getTypes(), isUtc, inputs, query.getRelation().operator());
+    this.scansFactory = () -> new RefreshScans(factory, query, inputs);
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.plan.StateSink;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -19,17 +20,17 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SortOrderParser;
 import org.apache.iceberg.TableMetadata;
 
-/** Finds the record of a table's current rows, and checks that a new job continues it. */
-public final class RefreshBase {
-  private RefreshBase() {}
+/** A table's current version, and the job of {@code run --incremental} that wrote its rows. */
+public record RefreshBase(TableHead head, Job job, RefreshRecord record) {
 
   /**
-   * Returns the record of the job that wrote the rows of {@code head}. Only compactions may follow
-   * it.
+   * Finds the job that wrote the rows of {@code foundHead}. Only compactions may follow it.
    *
    * @throws FullRunException if there is none
    */
-  public static RefreshRecord readRecord(Table table, TableHead head) {
+  public static RefreshBase find(Table table, Optional<TableHead> foundHead) {
+    TableHead head =
+        foundHead.orElseThrow(() -> new FullRunException("The table does not exist yet"));
     Snapshot snapshot = head.metadata().currentSnapshot();
     while (snapshot != null && DataOperations.REPLACE.equals(snapshot.operation())) {
       Long parentId = snapshot.parentId();
@@ -43,7 +44,7 @@ public final class RefreshBase {
       throw new FullRunException("The table has no version yet");
     }
     long version = snapshot.sequenceNumber();
-    Optional<RefreshRecord> found;
+    Optional<RefreshBase> found;
     try {
       found =
           Optional.ofNullable(snapshot.summary())
@@ -55,7 +56,8 @@ public final class RefreshBase {
                   job ->
                       job.getLoadedState().result() == null
                           || job.getLoadedState().result().version() == version)
-              .flatMap(RefreshRecord::find);
+              .flatMap(
+                  job -> RefreshRecord.find(job).map(record -> new RefreshBase(head, job, record)));
     } catch (StagewriteException e) {
       if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
         throw e;
@@ -81,13 +83,13 @@ public final class RefreshBase {
   }
 
   /**
-   * Checks that the job of {@code current} and {@code definition} is the same query as that of
-   * {@code previous}, into the same table.
+   * Checks that the job of {@code current} and {@code definition} is the same query as this one,
+   * into the same table.
    *
    * @throws FullRunException if it is not
    */
-  public static void checkContinuation(
-      RefreshRecord previous, RefreshRecord current, TableHead head, TableDefinition definition) {
+  public void checkContinuation(RefreshRecord current, TableDefinition definition) {
+    RefreshRecord previous = record;
     if (!previous.release().equals(current.release())) {
       throw new FullRunException(
           "The table was written by " + previous.release() + ", and this is " + current.release());
@@ -116,6 +118,11 @@ public final class RefreshBase {
             && !SortOrderParser.fromJson(spec.schema(), order).sameOrder(metadata.sortOrder()))) {
       throw new FullRunException("The partitioning or the sort order has changed");
     }
+  }
+
+  /** Returns the job's partial aggregates, if it has intact ones. */
+  public Optional<StateSink.StateFile> readState() {
+    return record.chunks() == null ? Optional.empty() : StateSink.readFile(job);
   }
 
   private static Set<String> listNames(RefreshRecord record) {

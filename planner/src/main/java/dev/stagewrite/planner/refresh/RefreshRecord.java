@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that decides the rows of a version of {@code run --incremental}. It is an attachment
@@ -28,6 +29,7 @@ import java.util.regex.Pattern;
  * @param snapshotIds the snapshot of each input that is an Iceberg table
  * @param columnsRead the columns that a full run reads of each input
  * @param breaksTies whether ties were broken by all columns
+ * @param chunks null unless the job stores partial aggregates
  */
 public record RefreshRecord(
     String release,
@@ -38,7 +40,8 @@ public record RefreshRecord(
     List<PinnedInput> inputs,
     Map<String, Long> snapshotIds,
     Map<String, Set<String>> columnsRead,
-    boolean breaksTies) {
+    boolean breaksTies,
+    @Nullable Chunks chunks) {
   private static final String ATTACHMENT_NAME = "refresh";
   private static final RecordFormat<RefreshRecord> FORMAT =
       RecordFormat.of(ATTACHMENT_NAME, RefreshRecord.class);
@@ -72,9 +75,18 @@ public record RefreshRecord(
     return inputs.stream().filter(input -> input.name().equals(name)).findFirst().orElseThrow();
   }
 
-  /** Returns a copy with another {@code breaksTies}. */
-  public RefreshRecord withTieBreaking(boolean value) {
+  /** Returns a copy with another {@code breaksTies} and other {@code chunks}. */
+  public RefreshRecord withState(boolean otherBreaksTies, @Nullable Chunks otherChunks) {
     return new RefreshRecord(
-        release, options, sql, session, schemaJson, inputs, snapshotIds, columnsRead, value);
+        release,
+        options,
+        sql,
+        session,
+        schemaJson,
+        inputs,
+        snapshotIds,
+        columnsRead,
+        otherBreaksTies,
+        otherChunks);
   }
 }

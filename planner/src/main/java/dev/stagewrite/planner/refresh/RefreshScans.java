@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.planner.estimate.Estimate;
+import dev.stagewrite.planner.estimate.Estimator;
 import dev.stagewrite.sql.relation.ExpressionFactory;
 import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Operator;
@@ -45,14 +46,11 @@ final class RefreshScans {
   private final Map<String, Double> filteredFractions = new HashMap<>();
 
   RefreshScans(
-      ExpressionFactory factory,
-      ColumnTypes types,
-      boolean isUtc,
-      Map<String, RefreshInput> inputs,
-      Operator root) {
+      ExpressionFactory factory, RefreshableQuery query, Map<String, RefreshInput> inputs) {
+    Operator root = query.getRelation().operator();
     this.factory = factory;
-    this.types = types;
-    this.isUtc = isUtc;
+    this.types = query.getTypes();
+    this.isUtc = query.isUtc();
     this.inputs = inputs;
     // A longer pipeline follows its parts, and replaces their entries.
     for (Operator filter :
@@ -68,6 +66,12 @@ final class RefreshScans {
   }
 
   private double measureFilteredFraction(Operator pipeline) {
+    return (double) pinFilteredFiles(pipeline).sumSizeBytes()
+        / getSizeBytes(getInput(Operators.getScan(pipeline)));
+  }
+
+  /** Returns the current files that the filters of {@code pipeline} do not exclude. */
+  PinnedInput pinFilteredFiles(Operator pipeline) {
     Scan scan = Operators.getScan(pipeline);
     Map<String, String> sourceColumns = new HashMap<>(scan.sourceColumns());
     List<SqlExpression> conditions = new ArrayList<>();
@@ -86,8 +90,7 @@ final class RefreshScans {
             .forEach(tree -> conditions.add(SyntaxTrees.renameColumns(tree, sourceColumns)));
       }
     }
-    RefreshInput input = getInput(scan);
-    return (double) input.measureFilteredBytes().applyAsLong(conditions) / getSizeBytes(input);
+    return getInput(scan).pinFilteredFiles().apply(conditions);
   }
 
   private static double getSizeBytes(RefreshInput input) {
@@ -232,6 +235,14 @@ final class RefreshScans {
                   : 1);
     }
     return cost;
+  }
+
+  /** Returns the expected rows of an operator of the query. */
+  Estimate estimateRows(Operator operator) {
+    return operator instanceof Scan scan
+        ? getInput(scan).estimate().renameColumns(scan.sourceColumns())
+        : Estimator.estimateOperator(
+            operator, operator.listInputs().stream().map(this::estimateRows).toList());
   }
 
   private static List<Scan> listScans(Operator root) {

@@ -28,6 +28,7 @@ public final class RefreshableQuery {
   private final Relation relation;
   private final ColumnTypes types;
   private final Skeletons skeletons;
+  private final boolean isUtc;
   private final Set<String> expandedNames = new HashSet<>();
   private boolean sharesChoice;
   private int operatorCount;
@@ -39,6 +40,7 @@ public final class RefreshableQuery {
    */
   public RefreshableQuery(Relation original, ColumnTypes types, boolean isUtc) {
     this.types = types;
+    this.isUtc = isUtc;
     this.skeletons = new Skeletons(types, isUtc);
     this.relation =
         ColumnPruner.pruneRelation(
@@ -123,6 +125,15 @@ public final class RefreshableQuery {
     return types;
   }
 
+  boolean isUtc() {
+    return isUtc;
+  }
+
+  /** Returns whether expanding the common table expressions has repeated a choice. */
+  boolean hasSharedChoice() {
+    return sharesChoice;
+  }
+
   Skeletons getSkeletons() {
     return skeletons;
   }
@@ -148,7 +159,7 @@ public final class RefreshableQuery {
   }
 
   /** A key must compare in the table as it does in the query. */
-  private static boolean isStoredExactly(SqlType type) {
+  static boolean isStoredExactly(SqlType type) {
     return KeySet.hasBounds(type) || type.getKind() == Kind.UUID || type.getKind() == Kind.BOOLEAN;
   }
 }

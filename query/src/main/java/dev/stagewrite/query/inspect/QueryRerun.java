@@ -72,7 +72,7 @@ final class QueryRerun {
           "Job '%s' has mode %s, and no query to run again", job.getId(), mode.getOptionValue());
     }
     QueryPlan plan = QueryPlan.of(job);
-    if (mode == WriteMode.REFRESH) {
+    if (plan.report().refresh() != null) {
       // The stages of a refresh read other inputs and columns than its query does.
       RefreshRecord record =
           RefreshRecord.find(job)
