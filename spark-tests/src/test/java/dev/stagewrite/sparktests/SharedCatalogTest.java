@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,6 +138,24 @@ final class SharedCatalogTest {
     runCommand("run", TABLE_OPTION, "--sql=SELECT 'Oslo' AS port", "--partition-by=port");
     runCommand("history", TABLE_OPTION);
     assertRows("SELECT 'Oslo' AS port");
+    checkDeletionVectors();
+  }
+
+  /** The table has Spark's position deletes of format version 2, which a vector must include. */
+  private void checkDeletionVectors() throws Exception {
+    String tableOption = "--table=iceberg://lake/billing/events";
+    spark.sql("ALTER TABLE billing.events SET TBLPROPERTIES ('format-version' = '3')");
+    runCommand("delete", tableOption, "--where=id = 101");
+    spark.sql("DELETE FROM billing.events WHERE id = 102");
+    runCommand("delete", tableOption, "--where=id IN (103, 999)");
+
+    assertThat(spark.sql("SELECT id FROM billing.events").as(Encoders.LONG()).collectAsList())
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(104, 999).filter(id -> id % 10 != 0).boxed().toList());
+    assertThat(spark.table("billing.events.delete_files").where("file_format = 'PUFFIN'").count())
+        .isEqualTo(2);
+    assertThat(spark.table("billing.events.all_data_files").select("file_path").distinct().count())
+        .isEqualTo(6);
   }
 
   private void createTable(String name, int formatVersion, String source) {

@@ -28,7 +28,7 @@ class HistoryCheckerTest {
   private static final JobSpecification SECOND = specifyJob("second", WriteMode.APPEND, 2);
   private static final JobSpecification THIRD = specifyJob("third", WriteMode.OVERWRITE, 3);
   private static final Map<Long, String> JOBS = Map.of(1L, "first", 2L, "second", 3L, "third");
-  private static final RowGroup GROUP = new RowGroup("third", 1);
+  private static final RowGroup GROUP = new RowGroup("third", 1, false);
   private final Map<RowGroup, RowDigest> rows = new HashMap<>(THIRD.computeExpectedRows());
   private final List<Event> events =
       new ArrayList<>(

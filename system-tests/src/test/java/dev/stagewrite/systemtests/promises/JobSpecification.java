@@ -117,14 +117,31 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
   /** Returns the {@code --where} of a delete or an overwrite. */
   String formatCondition() {
     return mode == WriteMode.DELETE
-        ? "ord(job[-1]) % 3 = " + factor % 3
+        ? "ord(job[-1]) % 3 = " + factor % 3 + (deletesOnlyOddItems() ? " AND item % 2 <> 0" : "")
         : "region = " + getRegion();
   }
 
   boolean matchesCondition(RowGroup group) {
     return mode == WriteMode.DELETE
         ? group.jobId().charAt(group.jobId().length() - 1) % 3 == factor % 3
+            && (group.hasOddItems() || !deletesOnlyOddItems())
         : group.region() == getRegion();
+  }
+
+  private boolean deletesOnlyOddItems() {
+    return factor % 7 > 1;
+  }
+
+  /** Returns whether a delete is a statement, and not a request with a condition. */
+  boolean isStatement() {
+    return factor % 2 == 0;
+  }
+
+  /** Returns the table properties of a delete, which decide whether it writes deletion vectors. */
+  Map<String, String> getDeleteProperties() {
+    return factor % 5 > 1
+        ? Map.of("format-version", "3", "write.delete.mode", "merge-on-read")
+        : Map.of("write.delete.mode", "");
   }
 
   /** Returns whether the job is first staged with an extra input file, and then restarted. */
@@ -188,7 +205,7 @@ record JobSpecification(String jobId, WriteMode mode, int factor, Query query, D
     return (mode == WriteMode.UPSERT ? Stream.of(sumRows(rows.toList())) : rows)
         .collect(
             Collectors.toMap(
-                row -> new RowGroup(jobId, row.region()),
+                row -> RowGroup.of(jobId, row.region(), row.item()),
                 row -> RowDigest.ofRow(jobId, row.region(), row.item(), row.amount(), row.note()),
                 RowDigest::addRows));
   }

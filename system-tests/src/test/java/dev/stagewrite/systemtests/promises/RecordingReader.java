@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,20 +26,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.parquet.Parquet;
@@ -59,7 +62,10 @@ final class RecordingReader {
   private final String readToken;
   private final HttpClient client;
 
-  /** Every read fetches every file, but equal bytes are decoded once. The key is their SHA-256. */
+  /**
+   * Every read fetches every file, but equal bytes are decoded once. The key is their SHA-256, and
+   * their deletion vectors.
+   */
   private final Map<String, Map<RowGroup, RowDigest>> decodedFiles = new ConcurrentHashMap<>();
 
   private final AtomicReference<HttpResponse<String>> cachedResponse = new AtomicReference<>();
@@ -129,7 +135,7 @@ final class RecordingReader {
     }
   }
 
-  /** Reads every retained version, and returns the data files that they reference. */
+  /** Reads every retained version, and returns the data and delete files that they reference. */
   Set<Location> readRetainedVersions() {
     Set<Location> files = new HashSet<>();
     long startNanos = history.getNanos();
@@ -162,12 +168,16 @@ final class RecordingReader {
     List<Location> files = new ArrayList<>();
     String missingFile = null;
     try {
-      files.addAll(planFiles(metadata, snapshot));
+      List<FileScanTask> tasks = planFiles(metadata, snapshot);
+      for (FileScanTask task : tasks) {
+        files.add(Location.parse(task.file().location()));
+        task.deletes().forEach(vector -> files.add(Location.parse(vector.location())));
+      }
       table
           .getEnvironment()
           .parallelism()
           .limitTo(4)
-          .map(files, file -> readFile(file, metadata.schema()))
+          .map(tasks, task -> readFile(task, metadata.schema()))
           .forEach(
               groups ->
                   groups.forEach((group, digest) -> rows.merge(group, digest, RowDigest::addRows)));
@@ -199,23 +209,37 @@ final class RecordingReader {
     return files;
   }
 
-  private List<Location> planFiles(TableMetadata metadata, Snapshot snapshot) {
-    List<Location> files = new ArrayList<>();
-    for (ManifestFile manifest : snapshot.dataManifests(table.getFileIo())) {
-      try (ManifestReader<DataFile> reader =
-          ManifestFiles.read(manifest, table.getFileIo(), metadata.specsById())) {
-        reader.forEach(file -> files.add(Location.parse(file.location())));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+  private List<FileScanTask> planFiles(TableMetadata metadata, Snapshot snapshot) {
+    List<FileScanTask> tasks = new ArrayList<>();
+    try (CloseableIterable<FileScanTask> planned =
+        new BaseTable(new StaticTableOperations(metadata, table.getFileIo()), getName())
+            .newScan()
+            .useSnapshot(snapshot.snapshotId())
+            .planFiles()) {
+      planned.forEach(tasks::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return files;
+    return tasks;
   }
 
-  private Map<RowGroup, RowDigest> readFile(Location file, Schema schema) {
+  private Map<RowGroup, RowDigest> readFile(FileScanTask task, Schema schema) {
+    Location file = Location.parse(task.file().location());
     byte[] content = table.getStore().readObject(file);
+    Set<Long> deletedPositions = new TreeSet<>();
+    for (DeleteFile vector : task.deletes()) {
+      int offset = Math.toIntExact(vector.contentOffset());
+      PositionDeleteIndex.deserialize(
+              Arrays.copyOfRange(
+                  table.getStore().readObject(Location.parse(vector.location())),
+                  offset,
+                  offset + Math.toIntExact(vector.contentSizeInBytes())),
+              vector)
+          .forEach(deletedPositions::add);
+    }
     return decodedFiles.computeIfAbsent(
-        Digests.computeSha256(content),
+        Digests.computeSha256(content)
+            + Digests.computeSha256(deletedPositions.toString().getBytes(UTF_8)),
         key -> {
           Map<RowGroup, RowDigest> groups = new HashMap<>();
           try (CloseableIterable<Record> records =
@@ -226,14 +250,21 @@ final class RecordingReader {
                   .build()) {
             boolean isSorted = getName().contains(LoadDriver.SORTED_TABLE_NAME);
             Record previous = null;
+            long position = 0;
             for (Record row : records) {
               if (isSorted && previous != null && SORT_ORDER.compare(previous, row) > 0) {
                 throw StagewriteException.of(
                     ErrorCode.FAILURE, "File %s is not sorted by note, amount DESC", file);
               }
               previous = row;
+              if (deletedPositions.contains(position++)) {
+                continue;
+              }
               groups.merge(
-                  new RowGroup((String) row.getField("job"), (Long) row.getField("region")),
+                  RowGroup.of(
+                      (String) row.getField("job"),
+                      (Long) row.getField("region"),
+                      (Long) row.getField("item")),
                   RowDigest.ofRow(IntStream.range(0, row.size()).mapToObj(row::get).toArray()),
                   RowDigest::addRows);
             }

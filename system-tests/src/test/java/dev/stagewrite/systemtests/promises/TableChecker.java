@@ -146,9 +146,12 @@ final class TableChecker {
     if (job.mode() != WriteMode.OVERWRITE_PARTITIONS && job.mode() != WriteMode.UPSERT) {
       return job.mode() == WriteMode.OVERWRITE ? rows.keySet() : Set.of();
     }
-    Set<RowGroup> written = rowsByJob.get(job.jobId()).keySet();
+    Set<Long> writtenRegions =
+        rowsByJob.get(job.jobId()).keySet().stream()
+            .map(RowGroup::region)
+            .collect(Collectors.toSet());
     return rows.keySet().stream()
-        .filter(group -> written.contains(new RowGroup(job.jobId(), group.region())))
+        .filter(group -> writtenRegions.contains(group.region()))
         .collect(Collectors.toSet());
   }
 

@@ -24,6 +24,7 @@ import dev.stagewrite.plan.StageSummary;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.systemtests.promises.JobSpecification.Query;
 import dev.stagewrite.systemtests.promises.RecordingReader.Versions;
 import java.time.Duration;
@@ -301,12 +302,26 @@ final class TableClients {
 
   private QueryRequest createRequest(JobSpecification job) {
     return switch (job.mode()) {
-      case DELETE -> QueryRequest.ofDelete(job.jobId(), table.getLocation(), job.formatCondition());
+      case DELETE ->
+          createDelete(job)
+              .withProperties(job.getDeleteProperties())
+              .withBroadcastLimitBytes(job.getBroadcastLimitBytes());
       case COMPACT -> QueryRequest.ofCompaction(job.jobId(), table.getLocation());
       case UPSERT -> createQuery(job).withUpsertKeys(List.of("region"));
       case OVERWRITE_WHERE -> createQuery(job).withWhere(job.formatCondition());
       default -> createQuery(job).withMode(job.mode());
     };
+  }
+
+  private QueryRequest createDelete(JobSpecification job) {
+    return job.isStatement()
+        ? QueryRequest.of(
+                job.jobId(),
+                table.getLocation(),
+                "DELETE FROM " + RowChange.TARGET_NAME + " WHERE " + job.formatCondition(),
+                Map.of())
+            .withMode(WriteMode.MERGE)
+        : QueryRequest.ofDelete(job.jobId(), table.getLocation(), job.formatCondition());
   }
 
   private QueryRequest createQuery(JobSpecification job) {
