@@ -178,6 +178,48 @@ class RowStatementTest {
     table.assertRowsAfter("INSERT INTO stagewrite_target FROM s WHERE id = 399;" + restricted);
   }
 
+  @Test
+  void positionsCountTheRowsOfSkippedAndDividedRowGroups() {
+    ChangedTable table =
+        new ChangedTable(
+            fixture,
+            directory,
+            "SELECT range AS id, range % 3 AS n FROM range(800000)",
+            request -> request.withProperties(ChangedTable.MERGE_ON_READ).withSortBy("id"));
+    assertThat(ChangedTable.scanFiles(table.getTable()))
+        .singleElement()
+        .matches(task -> task.file().splitOffsets().size() > 2);
+    List<String> statements =
+        List.of(
+            "DELETE FROM stagewrite_target AS t WHERE id IN (300000, 799999)",
+            "UPDATE stagewrite_target AS t SET n = -1 WHERE id BETWEEN 299990 AND 300010 OR id = 600000",
+            "MERGE INTO stagewrite_target AS t USING s ON t.id = s.id + 700000 WHEN MATCHED THEN UPDATE SET n = s.id",
+            "UPDATE stagewrite_target AS t SET n = n + 5 WHERE id % 1000 = 1");
+
+    statements.forEach(sql -> table.runJob(table.createStatement(sql).withBatchSizeBytes(10_000L)));
+
+    table.assertRowsAfter(String.join(";", statements));
+  }
+
+  @Test
+  void updateKeepsValuesOfEveryType() {
+    String sql =
+        """
+        SELECT range AS id, range = 1 AS flag, ['nan', '-0.0', 'inf'][range + 1]::DOUBLE AS ratio, 0.1::FLOAT AS single,
+          (range * 1e30)::HUGEINT::DECIMAL(38, 2) AS total, TIME '23:59:59.999999' AS at_time, make_timestamp_ns(range - 1) AS local_time,
+          '2027-10-31 00:30:00.000001Z'::TIMESTAMPTZ AS instant, md5(range::VARCHAR)::UUID AS uuid, '\\x00\\xFF'::BLOB AS digest,
+          CASE WHEN range > 0 THEN MAP {'k': [{'n': range}, NULL]} END AS attributes, NULL::VARCHAR AS "select"
+        FROM range(3)""";
+    ChangedTable table =
+        new ChangedTable(
+            fixture, directory, sql, request -> request.withProperties(ChangedTable.MERGE_ON_READ));
+    String update = "UPDATE stagewrite_target AS t SET id = id + 1, \"SELECT\" = ratio";
+
+    table.runJob(table.createStatement(update).withTimeZone("Europe/Berlin"));
+
+    table.assertRowsAfter(update);
+  }
+
   private ChangedTable createTable(UnaryOperator<QueryRequest> adapter) {
     return new ChangedTable(fixture, directory, "FROM e", adapter);
   }

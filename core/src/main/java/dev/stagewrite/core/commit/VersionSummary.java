@@ -83,13 +83,13 @@ final class VersionSummary {
     }
     long fileCount = countLiveFiles(deletes.manifests());
     putNumber("total-delete-files", fileCount);
-    if (fileCount == 0) {
-      putNumber("total-position-deletes", 0);
+    long positionChange = deletes.countAddedPositions() - deletes.countDroppedPositions();
+    if (fileCount == deletes.addedFiles().size()) {
+      // The parent may be of a release that stated no totals.
+      putNumber("total-position-deletes", deletes.countAddedPositions());
       putNumber("total-equality-deletes", 0);
     } else {
-      putTotal(
-          "total-position-deletes",
-          deletes.countAddedPositions() - deletes.countDroppedPositions());
+      putTotal("total-position-deletes", positionChange);
       putTotal("total-equality-deletes", 0);
     }
   }

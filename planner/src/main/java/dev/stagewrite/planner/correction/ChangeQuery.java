@@ -70,6 +70,10 @@ public final class ChangeQuery {
     this.statement = parseStatement(engine, text);
     this.schema = schema;
     this.columns = IcebergTypes.toColumns(schema);
+    if (schema.asStruct().caseInsensitiveField(ChangeColumns.IS_WRITTEN) != null) {
+      throw StagewriteException.ofInvalidInput(
+          "The column name '%s' of the target is reserved", ChangeColumns.IS_WRITTEN);
+    }
     this.target = Sql.quoteIdentifier(statement.target().getName());
     FromItem tables = statement.source();
     this.source =

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cli.local.ClusterSize;
 import dev.stagewrite.cli.local.LocalCluster;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.http.CoordinatorClient;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Engine;
+import dev.stagewrite.planner.request.QueryRequest;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -16,6 +22,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
@@ -69,8 +77,61 @@ class PublishedTableTest {
         assertThat(normalizeValue(records.get(index))).isEqualTo(expectedRows.get(index));
       }
 
-      TestTable.checkPythonReaders(List.of(table), cluster.getVariables(), directory);
+      TestTable.checkPythonReaders(
+          List.of(table, publishVectors(cluster, environment)), cluster.getVariables(), directory);
     }
+  }
+
+  /**
+   * Returns a partitioned table with merged deletion vectors, which Iceberg's reader has checked.
+   */
+  private static TestTable publishVectors(LocalCluster cluster, Environment environment)
+      throws IOException {
+    TestTable table =
+        new TestTable(
+            "deletion vectors",
+            "s3://warehouse/vectors",
+            "SELECT range AS id, range % 2 AS part, if(range % 7 = 0, -range, range) AS v FROM range(1000) WHERE range % 5 > 0",
+            false);
+    QueryRequest load =
+        QueryRequest.of(
+                "load",
+                Location.parse(table.location()),
+                "SELECT range AS id, range % 2 AS part, range AS v FROM range(1000)",
+                Map.of())
+            .withPartitionBy(List.of("part"))
+            .withProperties(
+                Map.of(
+                    "format-version",
+                    "3",
+                    "write.delete.mode",
+                    "merge-on-read",
+                    "write.update.mode",
+                    "merge-on-read"));
+    CoordinatorClient client =
+        CoordinatorClient.fromVariables(cluster.getVariables()).orElseThrow();
+    Stream.of(
+            load,
+            QueryRequest.of(
+                    "update",
+                    load.table(),
+                    "UPDATE stagewrite_target SET v = -v WHERE id % 7 = 0",
+                    Map.of())
+                .withMode(WriteMode.MERGE),
+            QueryRequest.ofDelete("delete", load.table(), "id % 5 = 0"))
+        .forEach(request -> client.runJob(new JobSubmission(request, 0, 0), progress -> {}));
+
+    org.apache.iceberg.Table iceberg = table.loadIcebergTable(environment);
+    assertThat(iceberg.currentSnapshot().summary()).containsEntry("total-delete-files", "4");
+    assertThat(TestTable.readRecords(iceberg, Expressions.alwaysTrue()))
+        .extracting(record -> record.getField("v"))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, 1000)
+                .filter(id -> id % 5 > 0)
+                .map(id -> id % 7 == 0 ? -id : id)
+                .boxed()
+                .toList());
+    return table;
   }
 
   /** Converts a value of Iceberg or of JDBC to a form that both share. */
