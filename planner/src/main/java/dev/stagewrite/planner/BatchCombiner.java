@@ -27,9 +27,18 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
   /** With fewer batches for each slot, one replay would lengthen the job by over a quarter. */
   private static final int MINIMUM_ROUND_COUNT = 4;
 
+  /**
+   * A stage of this input runs long enough to lose workers, so short batches matter more than full
+   * files.
+   */
+  private static final long LARGE_STAGE_BYTES = 1_000_000_000_000L;
+
   /** Returns batches that each write about one file, unless the user chose a batch size. */
   List<BatchDescription> combineForFileSize(long fileSizeBytes) {
     double goalBytes = chooseBatchBytes(fileSizeBytes);
+    if (sumInputBytes() >= LARGE_STAGE_BYTES) {
+      goalBytes = limitGoal(goalBytes);
+    }
     // If the other batches write half a file, the small ones at the job's ends are combined too.
     return goalBytes >= estimateInputBytes(fileSizeBytes / 2)
         ? combineBatches(goalBytes)
@@ -38,13 +47,16 @@ record BatchCombiner(SizingSettings sizing, StagePlan stage, List<BatchDescripti
 
   /** Returns batches whose output is large enough for large reads. */
   List<BatchDescription> combineForExchange() {
-    long largestBytes = batches.stream().mapToLong(BatchDescription::sumSizeBytes).max().orElse(0);
-    // A combined batch exceeds its goal by up to half of its last part.
     return enlargeBatches(
-        Math.min(
-            (double) BatchSizer.MAXIMUM_BATCH_BYTES - largestBytes / 2.0,
+        limitGoal(
             chooseBatchBytes(
                 ExchangeSizer.chooseProducerOutputBytes(stage.estimatedOutputBytes()))));
+  }
+
+  /** A combined batch exceeds its goal by up to half of its last part. */
+  private double limitGoal(double goalBytes) {
+    long largestBytes = batches.stream().mapToLong(BatchDescription::sumSizeBytes).max().orElse(0);
+    return Math.min(goalBytes, (double) BatchSizer.MAXIMUM_BATCH_BYTES - largestBytes / 2.0);
   }
 
   /** Returns whether even batches of the maximum size would write less than half a file. */

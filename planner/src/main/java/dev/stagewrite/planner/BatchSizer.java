@@ -13,9 +13,7 @@ public final class BatchSizer {
   /** The usual size for a large input. */
   public static final long LARGE_BATCH_BYTES = 160_000_000;
 
-  /**
-   * Bounds the scratch space of a batch that feeds an exchange, and the work that a loss repeats.
-   */
+  /** Bounds the scratch space of a batch of a large job, and the work that a loss repeats. */
   static final long MAXIMUM_BATCH_BYTES = 500_000_000;
 
   /** The size below which more batches would only write smaller files. */

@@ -26,10 +26,12 @@ import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.maintenance.ExchangeReleaser;
 import dev.stagewrite.exchange.StageCopies;
+import dev.stagewrite.plan.MergeRanges;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -198,6 +200,11 @@ final class StageTracker implements JobListener {
     return () ->
         runStep(
             () -> receiver.accept(graph.readCopies(stage.stageIndex(), stage.missingOffsets())));
+  }
+
+  @Override
+  public Optional<MergeRanges.Readers> findMergeBatches(int batchIndex) {
+    return graph.findMergeBatches(batchIndex);
   }
 
   @Override

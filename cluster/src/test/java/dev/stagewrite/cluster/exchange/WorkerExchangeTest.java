@@ -24,6 +24,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.testing.TestCertificate;
+import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.io.File;
 import java.io.IOException;
@@ -65,6 +66,7 @@ class WorkerExchangeTest {
       ConcurrentHashMap.newKeySet();
   private volatile boolean hasReadFromStore;
   private String amountSql = "amount";
+  private volatile int interceptedStageIndex = 1;
   private volatile Runnable beforeSecondStage = () -> {};
   @TempDir private Path directory;
   private ClusterFixture cluster;
@@ -80,7 +82,7 @@ class WorkerExchangeTest {
             "_cluster",
             (operation, location) -> {
               if (operation == InterceptingObjectStore.Operation.PUT
-                  && location.uri().contains("/stages/1-")) {
+                  && location.uri().contains("/stages/" + interceptedStageIndex + "-")) {
                 beforeSecondStage.run();
               }
             });
@@ -114,6 +116,26 @@ class WorkerExchangeTest {
     startWorker(ClusterFixture.TOKEN);
     beforeSecondStage = servers.get(0)::close;
     runJob();
+    assertThat(storedExchangeObjects).isNotEmpty().noneMatch(ExchangeStorage::hasSingleCopy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void workerThatIsLostAfterTheMergeCostsNoRecomputation(int lossStageIndex) throws Exception {
+    System.setProperty(SizingSettings.SIZE_SCALE_PROPERTY, "1000000000");
+    resources.push(() -> System.clearProperty(SizingSettings.SIZE_SCALE_PROPERTY));
+    WorkerServer connection = startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    interceptedStageIndex = lossStageIndex;
+    beforeSecondStage =
+        () -> {
+          connection.close();
+          servers.get(0).close();
+        };
+    runJob();
+
+    assertThat(hintOperations.contains(InterceptingObjectStore.Operation.PUT))
+        .isEqualTo(lossStageIndex == 1);
     assertThat(storedExchangeObjects).isNotEmpty().noneMatch(ExchangeStorage::hasSingleCopy);
   }
 
