@@ -32,6 +32,10 @@ Ranks and running aggregates merge the totals of other ranges. `lag` and bounded
 so an order by a date had at most one batch for each day. Now a value that several bounds share gets ranges of its own, and a random number divides its rows.
 The same number breaks ties wherever two batches must agree on an order.
 
+A `RANGE` offset needs all rows within a distance. With even ranges, a frame of a quarter of the data would copy each row to a quarter of all ranges. So the bounds are
+thinned to the frame's width, which limits the copies and also the parallelism. Totals for the ranges that lie wholly within every frame would lift that limit for
+`sum`, `count`, `min` and `max`; that is not built.
+
 | Finding a row's range, 3 million rows on one thread | Time for each row |
 |---|---|
 | An `ASOF` join with 200 bounds, as before | 1,940 ns |

@@ -159,6 +159,10 @@ final class HotKeyPlanner {
                       union.root(),
                       groups);
               DistributionChecker.checkVariant(stage, variant);
+              OrderingChecker.checkGraph(
+                  stage.root(),
+                  variant.subplan(),
+                  window -> StageDistributor.isRowId(context.statement(), window));
               return variant;
             });
   }

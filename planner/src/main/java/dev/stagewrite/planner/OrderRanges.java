@@ -109,49 +109,68 @@ record OrderRanges(
         keys);
   }
 
-  /** Returns {@code input} with the three columns. An earlier stage reads it for the sample. */
+  /** Returns {@code input} with the three columns. */
   Subplan assignRanges(ExchangePlanner exchanges, Subplan input, long maximumRangeCount) {
-    ExpressionFactory factory = context.factory();
-    boolean isCheapToRepeat =
-        input.listDividedSources().size() == 1 && Determinism.repeatsRows(input.root());
-    Subplan rows =
-        isCheapToRepeat ? input : exchanges.exchangeRows(input, ReadMode.SPLIT, List.of());
-    Expression key =
-        createSortKey(
-            Stream.concat(
-                    keys.stream().map(column -> new SortKey(column, false, false).toTree()),
-                    orders.stream())
-                .toList());
-    Subplan bounds = chooseBounds(exchanges, rows, key, maximumRangeCount);
-    List<String> boundColumns = bounds.root().listColumns();
-    String position = factory.createColumn();
-    Subplan joined =
-        Subplans.joinGroups(
-            context,
-            Subplans.addColumns(rows, Map.of(tieBreaker, Expression.of("random()").markVolatile())),
-            bounds,
-            List.of());
+    BoundedRows bounded = addBounds(exchanges, input, maximumRangeCount, 0);
+    String position = context.factory().createColumn();
     Subplan located =
         Subplans.addColumns(
-            joined,
-            Map.of(
-                position,
-                Expression.of(
-                    RangeFunction.NAME + "(%s, %s, hex(%s), %s)",
-                    ofColumn(boundColumns.get(0)),
-                    ofColumn(boundColumns.get(1)),
-                    key,
-                    ofColumn(tieBreaker))));
+            Subplans.addColumns(
+                bounded.rows(), Map.of(tieBreaker, Expression.of("random()").markVolatile())),
+            Map.of(position, bounded.findRange(createRangeKey(orders), ofColumn(tieBreaker))));
     Map<String, Expression> items = new LinkedHashMap<>();
-    items.put(range, Expression.of("CAST(%s & 4294967295 AS INTEGER)", ofColumn(position)));
+    items.put(range, extractRange(ofColumn(position)));
     items.put(block, Expression.of("CAST(%s >> 32 AS INTEGER)", ofColumn(position)));
     return located.selectColumns(
         Operator.mergeColumns(input.root().listColumns(), List.of(tieBreaker)), items);
   }
 
+  /** Returns the range in a result of {@link RangeFunction}. */
+  static Expression extractRange(Expression position) {
+    return Expression.of("CAST(%s & 4294967295 AS INTEGER)", position);
+  }
+
+  /** Returns the key that the bounds divide, with {@code terms} in place of the order. */
+  Expression createRangeKey(List<OrderKey> terms) {
+    return createSortKey(
+        Stream.concat(
+                keys.stream().map(column -> new SortKey(column, false, false).toTree()),
+                terms.stream())
+            .toList());
+  }
+
+  /** Rows with the columns of the first two arguments of {@link RangeFunction}. */
+  record BoundedRows(Subplan rows, List<String> boundColumns) {
+    Expression findRange(Expression key, Expression fraction) {
+      return Expression.of(
+          RangeFunction.NAME + "(%s, %s, hex(%s), %s)",
+          ofColumn(boundColumns.get(0)),
+          ofColumn(boundColumns.get(1)),
+          key,
+          fraction);
+    }
+  }
+
+  /**
+   * Adds the bounds to {@code input}, which an earlier stage reads for the sample.
+   *
+   * @param minimumWidth if not 0, about the least distance of two bounds in the one numeric order
+   */
+  BoundedRows addBounds(
+      ExchangePlanner exchanges, Subplan input, long maximumRangeCount, double minimumWidth) {
+    boolean isCheapToRepeat =
+        input.listDividedSources().size() == 1 && Determinism.repeatsRows(input.root());
+    Subplan rows =
+        isCheapToRepeat ? input : exchanges.exchangeRows(input, ReadMode.SPLIT, List.of());
+    Subplan bounds = chooseBounds(exchanges, rows, maximumRangeCount, minimumWidth);
+    return new BoundedRows(
+        Subplans.joinGroups(context, rows, bounds, List.of()), bounds.root().listColumns());
+  }
+
   /** Returns a broadcast of one row with the first two arguments of {@link RangeFunction}. */
   private Subplan chooseBounds(
-      ExchangePlanner exchanges, Subplan rows, Expression key, long maximumRangeCount) {
+      ExchangePlanner exchanges, Subplan rows, long maximumRangeCount, double minimumWidth) {
+    Expression key = createRangeKey(orders);
     ExpressionFactory factory = context.factory();
     String bound = factory.createColumn();
     Subplan pruned = pruneColumns(rows, key.getColumns());
@@ -163,12 +182,30 @@ record OrderRanges(
         sample
             .addOperator(new Sort(sample.root(), randomOrder, SAMPLE_COUNT_PER_BATCH, 0))
             .selectColumns(
-                List.of(priority),
+                Operator.mergeColumns(
+                    List.of(priority), minimumWidth > 0 ? key.getColumns() : Set.of()),
                 Map.of(bound, Expression.of("hex(%s)[:" + MAXIMUM_BOUND_LENGTH + "]", key)));
     Subplan samples = exchanges.exchangeRows(sample, ReadMode.WHOLE, List.of());
     samples =
         samples.addOperator(
             new Sort(samples.root(), randomOrder, SAMPLE_COUNT_PER_RANGE * maximumRangeCount, 0));
+    Expression step = Expression.of(Integer.toString(SAMPLE_COUNT_PER_RANGE));
+    if (minimumWidth > 0) {
+      // Steps are powers of two, so that a longer one selects some of the bounds of a shorter one.
+      String count = factory.createColumn();
+      String frame = " RANGE '" + minimumWidth + "'::DOUBLE PRECEDING";
+      samples =
+          Subplans.addWindow(
+              samples,
+              keys,
+              Map.of(
+                  count,
+                  RangeTotals.formatCall(
+                      Expression.of("count(*)"), keys, createTerms(orders), frame)));
+      step =
+          Expression.of(
+              "greatest(%s, 1::BIGINT << ceil(log2(%s))::INTEGER)", step, ofColumn(count));
+    }
     String number = factory.createColumn();
     Subplan selected =
         Subplans.filterRows(
@@ -176,7 +213,7 @@ record OrderRanges(
                 samples,
                 List.of(),
                 Map.of(number, Expression.of("row_number() OVER (ORDER BY %s)", ofColumn(bound)))),
-            Expression.of("%s %% " + SAMPLE_COUNT_PER_RANGE + " = 0", ofColumn(number)));
+            Expression.of("%s %% %s = 0", ofColumn(number), step));
     String list = factory.createColumn();
     AggregateCall call =
         new AggregateCall(

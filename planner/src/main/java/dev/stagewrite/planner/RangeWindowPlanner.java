@@ -9,6 +9,7 @@ import dev.stagewrite.sql.relation.AggregateCall;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.ExpressionFactory;
 import dev.stagewrite.sql.relation.Operator;
+import dev.stagewrite.sql.relation.SortKey;
 import dev.stagewrite.sql.relation.Window;
 import dev.stagewrite.sql.relation.WindowCall;
 import dev.stagewrite.sql.syntax.OrderKey;
@@ -54,7 +55,8 @@ final class RangeWindowPlanner {
             .filter(
                 found ->
                     WindowReach.find(found).isPresent()
-                        || RangeTotals.isSupported(found, describeValues(input)))
+                        || RangeTotals.isSupported(found, describeValues(input))
+                        || ValueReach.find(context, found, describeValues(input)).isPresent())
             .isPresent();
   }
 
@@ -71,6 +73,7 @@ final class RangeWindowPlanner {
             .findFirst()
             .orElse(List.of());
     Map<List<OrderKey>, Map<String, WindowCall>> callsByOrder = new LinkedHashMap<>();
+    Map<List<OrderKey>, Map<String, WindowCall>> valueFramesByOrder = new LinkedHashMap<>();
     window
         .calls()
         .forEach(
@@ -78,7 +81,9 @@ final class RangeWindowPlanner {
               WindowCall call = WindowCall.find(expression).orElseThrow();
               // Ranges of any order serve an aggregate of the whole partition.
               boolean isWhole = Window.isPartitionAggregate(expression);
-              callsByOrder
+              (ValueReach.find(context, call, describeValues(input)).isPresent()
+                      ? valueFramesByOrder
+                      : callsByOrder)
                   .computeIfAbsent(
                       isWhole ? firstOrder : call.over().orderKeys(),
                       unused -> new LinkedHashMap<>())
@@ -89,7 +94,70 @@ final class RangeWindowPlanner {
       rows =
           planCalls(OrderRanges.of(context, window.keys(), entry.getKey()), entry.getValue(), rows);
     }
+    for (Map<String, WindowCall> calls : valueFramesByOrder.values()) {
+      rows = planValueFrames(window.keys(), calls, rows);
+    }
     return rows;
+  }
+
+  /**
+   * Copies each row to the ranges whose frames can have it. A range is at least about as wide as a
+   * frame, so a row has few copies.
+   */
+  private Subplan planValueFrames(List<String> keys, Map<String, WindowCall> calls, Subplan input) {
+    ValueReach reach =
+        calls.values().stream()
+            .map(call -> ValueReach.find(context, call, describeValues(input)).orElseThrow())
+            .reduce(ValueReach::mergeWith)
+            .orElseThrow();
+    String position = factory.createColumn();
+    OrderRanges ranges =
+        OrderRanges.of(context, keys, List.of(new SortKey(position, false, false).toTree()));
+    OrderRanges.BoundedRows bounded =
+        ranges.addBounds(
+            exchanges,
+            Subplans.addColumns(input, Map.of(position, reach.position())),
+            OrderRanges.MAXIMUM_RANGE_COUNT,
+            reach.distanceBelow() + reach.distanceAbove());
+    Map<String, Expression> readers = new LinkedHashMap<>();
+    readers.put(factory.createColumn(), reach.findReader(position, true));
+    readers.put(factory.createColumn(), reach.findReader(position, false));
+    Map<String, Expression> indexes = new LinkedHashMap<>();
+    for (String column : Operator.mergeColumns(List.of(position), readers.keySet())) {
+      Expression key = ranges.createRangeKey(List.of(new SortKey(column, false, false).toTree()));
+      indexes.put(
+          factory.createColumn(),
+          OrderRanges.extractRange(bounded.findRange(key, Expression.of("0::DOUBLE"))));
+    }
+    List<String> names = List.copyOf(indexes.keySet());
+    List<String> columns = input.root().listColumns();
+    String target = factory.createColumn();
+    String isCopy = factory.createColumn();
+    Map<String, Expression> items = new LinkedHashMap<>();
+    items.put(ranges.range(), Expression.of("CAST(%s AS INTEGER)", ofColumn(target)));
+    items.put(isCopy, Expression.of("%s <> %s", ofColumn(target), ofColumn(names.get(0))));
+    Subplan copies =
+        Subplans.addColumns(
+                Subplans.addColumns(bounded.rows(), readers).selectColumns(columns, indexes),
+                Map.of(target, unnestSeries(names.get(1), names.get(2))))
+            .selectColumns(columns, items);
+    Map<String, Expression> rangeCalls = new LinkedHashMap<>();
+    calls.forEach(
+        (column, call) ->
+            rangeCalls.put(column, ranges.restrictCall(call, call.over().orderKeys())));
+    Subplan rows =
+        Subplans.addWindow(
+            exchanges.exchangeRows(copies, ReadMode.PARTITIONED, List.of(ranges.range())),
+            ranges.listRangeKeys(),
+            rangeCalls);
+    return Subplans.filterRows(rows, Expression.of("NOT %s", ofColumn(isCopy)))
+        .selectColumns(Operator.mergeColumns(columns, calls.keySet()), Map.of());
+  }
+
+  private Expression unnestSeries(String firstColumn, String lastColumn) {
+    return factory.createExpression(
+        factory.parseExpression(
+            "unnest(generate_series(%s, %s))".formatted(firstColumn, lastColumn)));
   }
 
   private static WindowCall extendFrame(WindowCall window) {
@@ -199,11 +267,7 @@ final class RangeWindowPlanner {
         Subplans.filterRows(
             Subplans.addColumns(
                 Subplans.addWindow(borders, ranges.keys(), calls),
-                Map.of(
-                    target,
-                    factory.createExpression(
-                        factory.parseExpression(
-                            "unnest(generate_series(%s, %s))".formatted(firstRange, lastRange))))),
+                Map.of(target, unnestSeries(firstRange, lastRange))),
             Expression.of("%s <> %s", ofColumn(target), range));
     List<String> columns = new ArrayList<>(rows.root().listColumns());
     columns.remove(ranges.range());
