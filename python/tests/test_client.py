@@ -40,6 +40,31 @@ def test_publishes_once_and_reports_profile_and_history(cluster, client, table, 
         reader.abort_job(table, "first")
 
 
+def test_runs_a_script_once_and_returns_rows(cluster, client, tmp_path):
+    (tmp_path / "feed.csv").write_text("id,amount\n1,0.10\n2,\n3,7.00\n")
+    script = stagewrite.Script(
+        sql="""
+            CREATE TABLE script.lines (id BIGINT, amount DECIMAL(9, 2));
+            INSERT INTO script.lines BY NAME FROM feed WHERE id >= $id::INTEGER;
+            FROM script.lines ORDER BY id""",
+        inputs={"feed": f"file://{tmp_path}/feed.csv"},
+        parameters={"id": "1"},
+        row_limit=2,
+    )
+
+    first = client.run_sql(script, "script").result
+
+    assert first.rows == [{"id": 1, "amount": "0.10"}, {"id": 2, "amount": None}]
+    assert (first.columns[1].type, first.is_truncated) == ("DECIMAL(9,2)", True)
+    assert client.run_sql(script, "script").result == first
+    assert len(client.get_history("s3://warehouse/script/lines")) == 2
+    assert client.run_sql("TRUNCATE script.lines").job.result.removed_row_count == 3
+    with pytest.raises(stagewrite.InvalidInputError, match="other text"):
+        client.run_sql("DROP TABLE script.lines", "script")
+    with pytest.raises(stagewrite.AuthenticationError):
+        cluster.create_client("STAGEWRITE_READ_TOKEN").run_sql("SELECT 1")
+
+
 def test_sends_json_options(client, table, tmp_path):
     (tmp_path / "events.jsonl").write_text('{"id": 1}\n{"id": 2}\n{"id":')
     query = Query(

@@ -21,6 +21,7 @@ from stagewrite.query import Query, WriteMode
 from stagewrite.responses import (
     BatchProfile,
     BatchTimes,
+    Column,
     CommitResult,
     ExpiryReport,
     Failure,
@@ -29,15 +30,18 @@ from stagewrite.responses import (
     JobProfile,
     JobProgress,
     Phase,
+    QueryResult,
     RefreshReport,
     RerunReport,
     RollbackReport,
     StageProfile,
     StageProgress,
+    StatementResult,
     TableVersion,
     TagReport,
     VerificationReport,
 )
+from stagewrite.script import Script
 from stagewrite.tables import Table
 
 __all__ = [
@@ -45,6 +49,7 @@ __all__ = [
     "BatchProfile",
     "BatchTimes",
     "Client",
+    "Column",
     "CommitResult",
     "ConflictError",
     "CorruptDataError",
@@ -62,13 +67,16 @@ __all__ = [
     "OutcomeUnknownError",
     "Phase",
     "Query",
+    "QueryResult",
     "RefreshReport",
     "RerunReport",
     "ResultNotDeterminedError",
     "RollbackReport",
+    "Script",
     "StageProfile",
     "StageProgress",
     "StagewriteError",
+    "StatementResult",
     "StoreUnavailableError",
     "Table",
     "TableVersion",

@@ -19,9 +19,11 @@ from stagewrite.responses import (
     JobProfile,
     JobProgress,
     QueryExplanation,
+    StatementResult,
     TableHistory,
     TableVersion,
 )
+from stagewrite.script import Script
 from stagewrite.tables import Table
 
 _LOGGER = logging.getLogger("stagewrite")
@@ -34,7 +36,8 @@ _Submission = Mapping[str, Any]
 class Client:
     """Calls the active coordinator, and finds its successor after a failure.
 
-    Thread-safe. Every method is safe to repeat, and raises a `StagewriteError`.
+    Thread-safe. Every method is safe to repeat with the same job id, and raises a
+    `StagewriteError`.
 
     Args:
         coordinators: URLs, as a sequence or separated by commas.
@@ -132,6 +135,42 @@ class Client:
         submission = self._unfinished_submissions.get((table, job_id))
         progresses = self._poll_repeatedly(table, job_id, submission)
         return _await_end(table, job_id, progresses, show_progress, on_progress)
+
+    def run_sql(
+        self,
+        script: str | Script,
+        job_id: str | None = None,
+        *,
+        should_restart: bool = False,
+        on_progress: Callable[[StatementResult], object] | None = None,
+    ) -> StatementResult:
+        """Run statements in order, and return the last result or raise the first error.
+
+        Args:
+            job_id: Names the script for ever, so that repeating the call skips its
+                finished statements. The default is a new id for each call.
+            should_restart: Whether an open job of the script is planned again.
+            on_progress: Receives each state of each statement, including its result.
+        """
+        job_id = uuid.uuid4().hex if job_id is None else job_id
+        script = Script(sql=script) if isinstance(script, str) else script
+        submission = {**script.to_submission(job_id), "shouldRestart": should_restart}
+        statement_number = 1
+        while True:
+            state = self._transport.call_operation(
+                "sql",
+                {**submission, "statementNumber": statement_number},
+                StatementResult,
+                job_id,
+            )
+            if on_progress is not None:
+                on_progress(state)
+            if state.is_finished and state.job is not None:
+                for warning in state.job.warnings:
+                    _LOGGER.warning("%s", warning)
+            if state.is_last:
+                return state
+            statement_number += state.is_finished
 
     def get_progress(self, table: str, job_id: str) -> JobProgress:
         """Return a job's progress, after waiting up to 250 ms for the job to end.

@@ -12,6 +12,14 @@ WriteMode = Literal[
 ]
 
 
+def list_locations(inputs: Mapping[str, str | Sequence[str]]) -> dict[str, list[str]]:
+    """Return `inputs`, with a list of locations for every name."""
+    return {
+        name: [locations] if isinstance(locations, str) else list(locations)
+        for name, locations in inputs.items()
+    }
+
+
 class Query(BaseModel):
     """What a job writes, and its limits. The defaults are those of `stagewrite run`."""
 
@@ -44,10 +52,7 @@ class Query(BaseModel):
 
     def list_input_locations(self) -> dict[str, list[str]]:
         """Return `inputs`, with a list of locations for every name."""
-        return {
-            name: [locations] if isinstance(locations, str) else list(locations)
-            for name, locations in self.inputs.items()
-        }
+        return list_locations(self.inputs)
 
     def to_submission(self, job_id: str) -> dict[str, Any]:
         """Return the body of the operation `submit`."""

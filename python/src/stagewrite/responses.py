@@ -1,6 +1,6 @@
 """The responses of the HTTP API. Properties that a later release adds are ignored."""
 
-from typing import Literal
+from typing import Any, Literal
 
 from pydantic import BaseModel, ConfigDict
 from pydantic.alias_generators import to_camel
@@ -111,6 +111,36 @@ class QueryExplanation(_Response):
 
     reads_table: bool = False
     refresh: RefreshReport | None = None
+
+
+class Column(_Response):
+    """A column of a result, with its DuckDB type."""
+
+    name: str
+    type: str
+
+
+class QueryResult(_Response):
+    """The first rows of a query.
+
+    A value is None, a bool, an int, a finite float, or else DuckDB's text of it,
+    which keeps decimals exact.
+    """
+
+    columns: list[Column]
+    rows: list[dict[str, Any]]
+    is_truncated: bool
+
+
+class StatementResult(_Response):
+    """The state of a statement. A finished one has one of the last four fields."""
+
+    is_finished: bool
+    is_last: bool
+    job: JobProgress | None = None
+    result: QueryResult | None = None
+    explanation: dict[str, Any] | None = None
+    message: str | None = None
 
 
 class BatchProfile(_Response):

@@ -1,0 +1,7 @@
+name: freight
+profile: freight
+flags:
+  send_anonymous_usage_stats: false
+models:
+  freight:
+    +persist_docs: {relation: true, columns: true}

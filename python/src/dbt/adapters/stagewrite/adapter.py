@@ -1,0 +1,158 @@
+"""What dbt asks about relations, and what the materializations call."""
+
+import hashlib
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+import agate
+from dbt.adapters.base import BaseRelation, Column, available
+from dbt.adapters.contracts.connection import AdapterResponse
+from dbt.adapters.sql import SQLAdapter
+from dbt_common.clients.agate_helper import table_from_data_flat
+
+from dbt.adapters.stagewrite.connections import (
+    WAREHOUSE_DATABASE,
+    StagewriteConnectionManager,
+    create_response,
+)
+
+_CATALOG_COLUMNS = [
+    "table_database",
+    "table_schema",
+    "table_name",
+    "table_type",
+    "table_comment",
+    "table_owner",
+    "column_name",
+    "column_index",
+    "column_type",
+    "column_comment",
+]
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class StagewriteRelation(BaseRelation):
+    """A table or view. One of the warehouse is named without a database."""
+
+    def render(self) -> str:
+        catalog = None if self.database == WAREHOUSE_DATABASE else self.database
+        parts = (catalog, self.schema, self.identifier)
+        return ".".join(StagewriteAdapter.quote(part) for part in parts if part)
+
+
+class StagewriteAdapter(SQLAdapter):
+    """The adapter of the type `stagewrite`."""
+
+    ConnectionManager = StagewriteConnectionManager
+    Relation = StagewriteRelation
+
+    @classmethod
+    def date_function(cls) -> str:
+        return "now()"
+
+    @classmethod
+    def is_cancelable(cls) -> bool:
+        return False
+
+    @classmethod
+    def quote(cls, identifier: str) -> str:
+        return '"' + identifier.replace('"', '""') + '"'
+
+    @classmethod
+    def convert_number_type(cls, agate_table: agate.Table, col_idx: int) -> str:
+        """A seed's fractions are decimals, because they are often prices."""
+        scale = agate_table.aggregate(agate.MaxPrecision(col_idx))
+        return f"DECIMAL(38, {scale})" if scale else "BIGINT"
+
+    @classmethod
+    def convert_integer_type(cls, agate_table: agate.Table, col_idx: int) -> str:
+        return "BIGINT"
+
+    def list_schemas(self, database: str) -> list[str]:
+        return [row["name"] for row in self._select_rows("SHOW SCHEMAS")]
+
+    def create_schema(self, relation: BaseRelation) -> None:
+        """A namespace exists while it has a table."""
+
+    def list_relations_without_caching(
+        self, schema_relation: BaseRelation
+    ) -> list[BaseRelation]:
+        rows = self._select_rows(
+            f"SHOW TABLES FROM {schema_relation.without_identifier()}"
+        )
+        return [
+            self.Relation.create(
+                schema_relation.database,
+                schema_relation.schema,
+                row["name"],
+                type=row["type"].lower(),
+            )
+            for row in rows
+        ]
+
+    @available.parse_list
+    def get_columns_in_relation(self, relation: BaseRelation) -> list[Column]:
+        return self._describe_columns(str(relation))
+
+    @available.parse_list
+    def get_column_schema_from_query(self, sql: str) -> list[Column]:
+        return self._describe_columns(f"FROM ({sql}\n)")
+
+    def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
+        """A string has no maximum length that could be raised."""
+
+    @available
+    def refresh_table(self, sql: str) -> AdapterResponse:
+        """Run the CREATE OR REPLACE TABLE `sql` as an incremental refresh."""
+        return create_response(
+            self.connections.run_script(sql, incremental="AUTOMATIC")
+        )
+
+    @available
+    def append_once(
+        self, relation: BaseRelation, sql: str, job_id: str
+    ) -> AdapterResponse:
+        """Run `sql` under an id that names `job_id` and `relation`, and no invocation."""
+        digest = hashlib.sha256(str(relation).encode()).hexdigest()[:16]
+        return create_response(self.connections.run_script(sql, f"{job_id}-{digest}"))
+
+    def _get_one_catalog(
+        self, information_schema: Any, schemas: Iterable[str], used_schemas: Any
+    ) -> agate.Table:
+        database = information_schema.database
+        listed_schemas = schemas if database == WAREHOUSE_DATABASE else []
+        rows = [
+            (
+                database,
+                schema,
+                relation.identifier,
+                relation.type.upper(),
+                None,
+                None,
+                column["column_name"],
+                index,
+                column["column_type"],
+                column["extra"],
+            )
+            for schema in listed_schemas
+            for relation in self.list_relations_without_caching(
+                self.Relation.create(database, schema)
+            )
+            for index, column in enumerate(self._select_rows(f"DESCRIBE {relation}"), 1)
+        ]
+        table = table_from_data_flat(
+            [dict(zip(_CATALOG_COLUMNS, row, strict=True)) for row in rows],
+            _CATALOG_COLUMNS,
+        )
+        return self._catalog_filter_table(table, used_schemas)
+
+    def _describe_columns(self, subject: str) -> list[Column]:
+        return [
+            Column(row["column_name"], row["column_type"])
+            for row in self._select_rows(f"DESCRIBE {subject}")
+        ]
+
+    def _select_rows(self, sql: str) -> list[dict[str, Any]]:
+        rows: list[dict[str, Any]] = self.connections.run_script(sql).result.rows
+        return rows

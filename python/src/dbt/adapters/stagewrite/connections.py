@@ -1,0 +1,158 @@
+"""The profile of a cluster, and the connection that runs statements on it."""
+
+import uuid
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from datetime import date, datetime
+from decimal import Decimal
+from typing import Any, Literal
+
+import agate
+import dateutil.parser
+from dbt.adapters.base import BaseConnectionManager
+from dbt.adapters.contracts.connection import AdapterResponse, Connection, Credentials
+from dbt_common.clients.agate_helper import empty_table, table_from_data_flat
+from dbt_common.exceptions import DbtDatabaseError
+from dbt_common.invocation import get_invocation_id
+
+import stagewrite
+
+WAREHOUSE_DATABASE = "warehouse"
+"""dbt's name for the cluster's warehouse. Any other database is a catalog."""
+
+_MAXIMUM_ROW_LIMIT = 1_000_000
+
+_PARSERS: dict[str, Callable[[str], Decimal | date | datetime]] = {
+    "DECIMAL": Decimal,
+    "DATE": date.fromisoformat,
+    "TIMESTAMP": dateutil.parser.isoparse,
+    "TIMESTAMP WITH TIME ZONE": dateutil.parser.isoparse,
+}
+
+
+@dataclass
+class StagewriteCredentials(Credentials):
+    """A target of `profiles.yml`. The defaults are those of `stagewrite.Client`."""
+
+    database: str = WAREHOUSE_DATABASE
+    schema: str = "default"
+    coordinators: str | None = None
+    token: str | None = None
+    tls_ca: str | None = None
+    time_zone: str | None = None
+    inputs: dict[str, str] = field(default_factory=dict)
+    csv_options: dict[str, list[str]] = field(default_factory=dict)
+    json_options: dict[str, list[str]] = field(default_factory=dict)
+
+    @property
+    def type(self) -> str:
+        return "stagewrite"
+
+    @property
+    def unique_field(self) -> str:
+        return self.coordinators or ""
+
+    def _connection_keys(self) -> tuple[str, ...]:
+        return ("coordinators", "database", "schema", "time_zone")
+
+
+class StagewriteConnectionManager(BaseConnectionManager):
+    """Every statement commits by itself, so there are no transactions."""
+
+    TYPE = "stagewrite"
+
+    @classmethod
+    def open(cls, connection: Connection) -> Connection:
+        profile = connection.credentials
+        connection.handle = stagewrite.Client(
+            profile.coordinators, profile.token, tls_ca=profile.tls_ca
+        )
+        connection.state = "open"
+        return connection
+
+    @contextmanager
+    def exception_handler(self, sql: str) -> Iterator[None]:
+        try:
+            yield
+        except stagewrite.StagewriteError as error:
+            raise DbtDatabaseError(str(error)) from error
+
+    def begin(self) -> None:
+        pass
+
+    def commit(self) -> None:
+        pass
+
+    def cancel_open(self) -> None:
+        """A job that has started continues, as it does after `stagewrite run` ends."""
+
+    def execute(
+        self,
+        sql: str,
+        auto_begin: bool = False,
+        fetch: bool = False,
+        limit: int | None = None,
+    ) -> tuple[AdapterResponse, agate.Table]:
+        row_limit = limit if limit is not None and limit > 0 else None
+        state = self.run_script(sql, row_limit=row_limit)
+        if not fetch or state.result is None:
+            return create_response(state), empty_table()
+        if state.result.is_truncated and row_limit is None:
+            raise DbtDatabaseError(f"The result has over {_MAXIMUM_ROW_LIMIT} rows")
+        return create_response(state), _create_table(state.result)
+
+    def run_script(
+        self,
+        sql: str,
+        job_id: str | None = None,
+        *,
+        row_limit: int | None = None,
+        incremental: Literal["AUTOMATIC"] | None = None,
+    ) -> stagewrite.StatementResult:
+        """Run `sql`. The default `job_id` is new, and names dbt's invocation."""
+        with self.exception_handler(sql):
+            connection = self.get_thread_connection()
+            profile = connection.credentials
+            client: stagewrite.Client = connection.handle
+            script = stagewrite.Script(
+                sql=sql,
+                inputs=profile.inputs,
+                csv_options=profile.csv_options,
+                json_options=profile.json_options,
+                time_zone=profile.time_zone,
+                row_limit=row_limit or _MAXIMUM_ROW_LIMIT,
+                incremental=incremental,
+            )
+            return client.run_sql(
+                script, job_id or f"dbt-{get_invocation_id()}-{uuid.uuid4().hex}"
+            )
+
+
+def create_response(state: stagewrite.StatementResult) -> AdapterResponse:
+    """Return what dbt prints and stores for a finished statement."""
+    if state.job is None or state.job.result is None:
+        return AdapterResponse(_message="OK")
+    commit = state.job.result
+    suffix = ", published earlier" if state.job.is_already_committed else ""
+    return AdapterResponse(
+        _message=f"version {commit.version}{suffix}",
+        rows_affected=commit.row_count,
+        query_id=commit.job_id,
+    )
+
+
+def _create_table(result: stagewrite.QueryResult) -> agate.Table:
+    rows = [
+        {
+            column.name: _parse_value(column.type, row[column.name])
+            for column in result.columns
+        }
+        for row in result.rows
+    ]
+    return table_from_data_flat(rows, [column.name for column in result.columns])
+
+
+def _parse_value(type_sql: str, value: Any) -> Any:
+    parser = None if type_sql.endswith("]") else _PARSERS.get(type_sql.split("(")[0])
+    return value if value is None or parser is None else parser(value)

@@ -1,0 +1,71 @@
+{% macro stagewrite__current_timestamp() %}now(){% endmacro %}
+
+{% macro stagewrite__snapshot_get_time() %}now()::TIMESTAMP{% endmacro %}
+
+{% macro stagewrite__snapshot_string_as_time(timestamp) %}'{{ timestamp }}'::TIMESTAMP{% endmacro %}
+
+{% macro stagewrite__post_snapshot(staging_relation) %}
+  {% do adapter.drop_relation(staging_relation) %}
+{% endmacro %}
+
+{% macro stagewrite__drop_table(relation) %}DROP TABLE IF EXISTS {{ relation }}{% endmacro %}
+
+{% macro stagewrite__drop_view(relation) %}DROP VIEW IF EXISTS {{ relation }}{% endmacro %}
+
+{% macro stagewrite__apply_grants(relation, grant_config, should_revoke) %}
+  {% if grant_config %}
+    {% do exceptions.raise_compiler_error("Stagewrite has no grants; remove them from " ~ relation) %}
+  {% endif %}
+{% endmacro %}
+
+{% macro stagewrite_quote_literal(value) -%}
+  {% if value is none %}NULL{% else %}'{{ value | string | replace("'", "''") }}'{% endif %}
+{%- endmacro %}
+
+{% macro stagewrite_to_list(value) %}
+  {{ return([value] if value is string else value) }}
+{% endmacro %}
+
+{# A temporary table is an ordinary one, which its materialization drops. #}
+{% macro stagewrite__create_table_as(temporary, relation, compiled_code, language="sql") %}
+  {% if config.get("contract") and config.get("contract").enforced and not temporary %}
+    {{ get_assert_columns_equivalent(compiled_code) }}
+  {% endif %}
+  {# A listing can omit a new table, so one that accumulates rows is replaced only on request. #}
+  {% set accumulates = model.resource_type == "snapshot"
+    or (config.get("materialized") == "incremental" and config.get("incremental_strategy") != "refresh" and not should_full_refresh()) %}
+  CREATE {{ "OR REPLACE" if temporary or not accumulates }} TABLE {{ relation }} {{ "" if temporary else stagewrite_format_clauses() }} AS
+  {{ compiled_code }}
+{% endmacro %}
+
+{% macro stagewrite_format_clauses() %}
+  {% for key, clause in [("partition_by", "PARTITIONED BY"), ("sort_by", "SORTED BY")] if config.get(key) is not none %}
+    {{ clause }} ({{ stagewrite_to_list(config.get(key)) | join(", ") }})
+  {% endfor %}
+  {% if config.get("properties") %}
+    WITH (
+      {% for key, value in config.get("properties").items() %}
+        {{ stagewrite_quote_literal(key) }} = {{ stagewrite_quote_literal(value | lower if value is boolean else value) }}{{ "," if not loop.last }}
+      {% endfor %}
+    )
+  {% endif %}
+{% endmacro %}
+
+{# Each comment is a version, so an unchanged one is not written. A view has none. #}
+{% macro stagewrite__alter_relation_comment(relation, comment) %}
+  {% set clause = "'comment' = " ~ stagewrite_quote_literal(comment) %}
+  {% if relation.is_table and clause not in run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
+    COMMENT ON TABLE {{ relation }} IS {{ stagewrite_quote_literal(comment) }}
+  {% else %}
+    SELECT 1
+  {% endif %}
+{% endmacro %}
+
+{% macro stagewrite__alter_column_comment(relation, columns) %}
+  {% for row in run_query("DESCRIBE " ~ relation) if relation.is_table %}
+    {% for name, column in columns.items() if name | lower == row["column_name"] | lower and column.description != (row["extra"] or "") %}
+      COMMENT ON COLUMN {{ relation }}.{{ adapter.quote(name) }} IS {{ stagewrite_quote_literal(column.description) }};
+    {% endfor %}
+  {% endfor %}
+  SELECT 1
+{% endmacro %}

@@ -1,0 +1,114 @@
+"""Builds examples/dbt with dbt-core. bin/test-dbt runs it."""
+
+import json
+import shutil
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+import pytest
+
+from local_cluster import PROJECT_DIRECTORY
+
+
+class Project:
+    """A copy of the example, with a namespace of its own."""
+
+    def __init__(self, cluster, directory):
+        self.directory = shutil.copytree(PROJECT_DIRECTORY / "examples/dbt", directory)
+        self.schema = f"freight_{uuid.uuid4().hex}"
+        self._client = cluster.create_client()
+        self._variables = {
+            **cluster.variables,
+            "DO_NOT_TRACK": "1",
+            "DBT_VERSION_CHECK": "false",
+            "FREIGHT_SCHEMA": self.schema,
+            "FREIGHT_EVENTS": (directory / "events").as_uri(),
+        }
+
+    def run_dbt(self, command, day="2027-01-01", expected_status=0):
+        program = Path(sys.executable).with_name("dbt")
+        process = subprocess.run(
+            [program, *command.split(), "--vars", json.dumps({"day": day})],
+            env=self._variables,
+            cwd=self.directory,
+            capture_output=True,
+            text=True,
+            timeout=600,
+            check=False,
+        )
+        assert process.returncode == expected_status, process.stdout + process.stderr
+        return process.stdout
+
+    def write_model(self, name, sql):
+        (self.directory / "models" / f"{name}.sql").write_text(sql)
+
+    def read_rows(self, name, columns="*"):
+        sql = f"SELECT {columns} FROM {self.schema}.{name} ORDER BY ALL"
+        return [tuple(row.values()) for row in self._client.run_sql(sql).result.rows]
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return Project(cluster, tmp_path / "project")
+
+
+def test_builds_two_nights_and_repeats_each(project):
+    for day in ("2027-01-01", "2027-01-01", "2027-01-02", "2027-01-02"):
+        project.run_dbt("build", day)
+
+    assert project.read_rows("events", "shipment_id") == [(1,), (1,), (2,), (3,)]
+    assert project.read_rows("invoices") == [("HAM-RTM", "10.89"), ("RTM-ANR", "37.49")]
+    assert project.read_rows("lane_days") == [
+        ("HAM-RTM", "2027-01-02", 2),
+        ("RTM-ANR", "2027-01-01", 1),
+    ]
+    history_columns = "shipment_id, status, dbt_valid_to IS NULL"
+    assert project.read_rows("shipment_history", history_columns) == [
+        (1, "booked", False),
+        (1, "delivered", True),
+        (2, "booked", True),
+        (3, "booked", True),
+    ]
+    project.run_dbt("docs generate")
+    catalog = json.loads((project.directory / "target/catalog.json").read_text())
+    total = catalog["nodes"]["model.freight.invoices"]["columns"]["total"]
+    assert (total["type"], total["comment"]) == ("DECIMAL(38,2)", "With 19% tax.")
+
+
+def test_failed_test_fails_the_build(project):
+    (project.directory / "seeds/rates.csv").write_text("lane,price_per_kg\nHAM-RTM,1\n")
+
+    output = project.run_dbt("build --select +shipments rates", expected_status=1)
+
+    assert "FAIL 1 relationships_shipments_lane" in output
+
+
+def test_append_without_job_id_must_read_its_table(project):
+    config = "{{ config(materialized='incremental') }}"
+    project.write_model("blind", f"{config} SELECT 1 AS id")
+    condition = "{% if is_incremental() %}WHERE id NOT IN (FROM {{ this }}){% endif %}"
+    project.write_model("careful", f"{config} FROM (SELECT 1 AS id) {condition}")
+    project.run_dbt("run --select blind careful")
+
+    output = project.run_dbt("run --select blind careful", expected_status=1)
+
+    assert "needs a job_id" in output
+    assert project.read_rows("blind") == project.read_rows("careful") == [(1,)]
+
+
+def test_changes_the_type_and_the_columns_of_a_model(project):
+    config = (
+        "{{ config(materialized='incremental', unique_key='id',"
+        " on_schema_change='sync_all_columns') }}"
+    )
+    for sql in (
+        "SELECT 0 AS id",
+        f"{config} SELECT 1 AS id, 'x' AS old",
+        f"{config} SELECT 2 AS id, 'y' AS new -- comment",
+    ):
+        project.write_model("changing", sql)
+        project.run_dbt("run --select changing")
+
+    assert project.read_rows("changing") == [(1, None), (2, "y")]
