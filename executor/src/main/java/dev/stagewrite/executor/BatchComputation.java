@@ -165,8 +165,7 @@ final class BatchComputation implements AutoCloseable {
     sink.prepareSources(sources);
     List<BatchSource> orderedSources = new ArrayList<>(sources);
     // A stage of one batch does not recover the time that compiling the scan function takes.
-    DirectRows directRows =
-        passCount == 1 && sink.acceptsDirectRows() ? findDirectRows(sources) : null;
+    DirectRows directRows = passCount == 1 ? findDirectRows(sources) : null;
     scanReader = directRows == null ? ScanReader.DUCKDB : ScanReader.DIRECT;
     selectSources(sources, SplitScan.class)
         .filter(scan -> !task.isOnlyBatch() && directRows == null)
@@ -220,7 +219,11 @@ final class BatchComputation implements AutoCloseable {
     List<SplitScan> scans =
         selectSources(sources, SplitScan.class).filter(SplitScan::hasFiles).toList();
     return scans.size() == 1 && !task.isOnlyBatch()
-        ? scans.get(0).findDirectRows(task.getStage().sql()).orElse(null)
+        ? scans
+            .get(0)
+            .findDirectRows(task.getStage().sql())
+            .filter(sink::acceptsDirectRows)
+            .orElse(null)
         : null;
   }
 

@@ -13,7 +13,7 @@ interface BatchSink extends AutoCloseable {
   default void prepareSources(List<BatchSource> sources) {}
 
   /** Returns whether {@link #addRows} reads {@link BatchQuery#getDirectRows}. */
-  default boolean acceptsDirectRows() {
+  default boolean acceptsDirectRows(DirectRows rows) {
     return false;
   }
 

@@ -1,6 +1,7 @@
 package dev.stagewrite.executor;
 
 import dev.stagewrite.engine.ChunkSource;
+import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.NativeFunction;
 import dev.stagewrite.parquet.scan.DirectReader;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,6 +33,12 @@ record DirectRows(DirectScan plan, ScanRequest scan, @Nullable String viewNumber
         : Optional.empty();
   }
 
+  List<Column> listColumns() {
+    return plan.columns().stream()
+        .map(column -> new Column(column.name(), scan.file().getType(column.sourceName())))
+        .toList();
+  }
+
   /** Selects the rows, for which it may query the views of {@code query}. */
   ChunkSource openReader(BatchQuery query) {
     Engine engine = query.getEngine().getEngine();
@@ -49,7 +57,7 @@ record DirectRows(DirectScan plan, ScanRequest scan, @Nullable String viewNumber
     }
     Map<String, String> sourceNames = new LinkedHashMap<>();
     plan.columns().forEach(column -> sourceNames.put(column.name(), column.sourceName()));
-    return new DirectReader(engine, scan.file(), sourceNames, rows);
+    return new DirectReader(engine, scan.file(), sourceNames, rows, scan.filters());
   }
 
   /**
@@ -72,7 +80,7 @@ record DirectRows(DirectScan plan, ScanRequest scan, @Nullable String viewNumber
   private BitSet readLiveRows(Engine engine, String deletedColumn) {
     BitSet rows = new BitSet();
     AtomicInteger nextRow = new AtomicInteger();
-    new DirectReader(engine, scan.file(), Map.of(deletedColumn, deletedColumn), null)
+    new DirectReader(engine, scan.file(), Map.of(deletedColumn, deletedColumn), null, Map.of())
         .readChunks(
             (vectors, count) -> {
               ByteBuffer flags =

@@ -21,6 +21,7 @@ import dev.stagewrite.exchange.HashedChunks;
 import dev.stagewrite.exchange.LocationHint;
 import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.exchange.block.RowType;
+import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.StageKind;
@@ -61,8 +62,15 @@ final class ExchangeUpload implements BatchSink {
   }
 
   @Override
-  public boolean acceptsDirectRows() {
-    return !isUnreduced && HashedChunks.supportsSink(sink);
+  public boolean acceptsDirectRows(DirectRows rows) {
+    // A query's values would be cast to the sink's types.
+    return !isUnreduced
+        && HashedChunks.supportsSink(sink)
+        && rows.listColumns().stream()
+            .map(ExchangeColumn::of)
+            .map(ExchangeColumn::typedNull)
+            .toList()
+            .equals(sink.columns().stream().map(ExchangeColumn::typedNull).toList());
   }
 
   @Override

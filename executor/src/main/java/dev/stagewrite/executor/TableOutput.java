@@ -72,7 +72,7 @@ final class TableOutput implements BatchSink {
   }
 
   @Override
-  public boolean acceptsDirectRows() {
+  public boolean acceptsDirectRows(DirectRows rows) {
     return true;
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.plan.DirectScan;
+import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StagePlan;
@@ -38,11 +39,14 @@ final class DirectScanPlanner {
   private final Engine engine;
   private final Subplan subplan;
   private final List<String> resultColumns;
-  private final List<Column> sinkColumns;
+  private final List<ExchangeColumn> sinkColumns;
 
   /** The sink receives the {@code resultColumns} of the subplan's root as {@code sinkColumns}. */
   DirectScanPlanner(
-      Engine engine, Subplan subplan, List<String> resultColumns, List<Column> sinkColumns) {
+      Engine engine,
+      Subplan subplan,
+      List<String> resultColumns,
+      List<ExchangeColumn> sinkColumns) {
     this.engine = engine;
     this.subplan = subplan;
     this.resultColumns = resultColumns;
@@ -209,7 +213,10 @@ final class DirectScanPlanner {
     List<DirectScan.CopiedColumn> copied = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
       String sourceName = requireNonNull(scan.sourceColumns().get(columns.get(index)));
-      if (!inputColumns.contains(new Column(sourceName, sinkColumns.get(index).type()))) {
+      if (!inputColumns.stream()
+          .map(ExchangeColumn::of)
+          .toList()
+          .contains(new ExchangeColumn(sourceName, sinkColumns.get(index).typedNull()))) {
         return Optional.empty();
       }
       copied.add(new DirectScan.CopiedColumn(sinkColumns.get(index).name(), sourceName));

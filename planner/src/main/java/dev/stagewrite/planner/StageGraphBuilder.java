@@ -112,7 +112,12 @@ final class StageGraphBuilder {
 
     addStages(subplan, variant, query, new TableSink(), /* isOrderNeeded= */ false, null);
     if (result.order().isEmpty()) {
-      addDirectScans(new DirectScanPlanner(context.engine(), subplan, result.columns(), columns));
+      addDirectScans(
+          new DirectScanPlanner(
+              context.engine(),
+              subplan,
+              result.columns(),
+              columns.stream().map(ExchangeColumn::of).toList()));
     }
     return new PlannedGraph(stages, batches);
   }
@@ -175,6 +180,7 @@ final class StageGraphBuilder {
         sink,
         orderedStages.contains(stage),
         unreducedRoot == null || sink.keyColumns().isEmpty() ? null : toQuery.apply(unreducedRoot));
+    addDirectScans(new DirectScanPlanner(context.engine(), subplan, names, sink.columns()));
     indexes.put(stage, stages.size() - 1);
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch that bypasses its SQL gives the rows of that SQL. */
@@ -157,5 +158,22 @@ class DirectScanTest {
         .contains(ScanReader.DUCKDB, ScanReader.DIRECT);
     assertThat(runQuery(fixture.createRequest("SELECT length(note) AS size FROM skewed")))
         .contains(ScanReader.DUCKDB, ScanReader.FUNCTION);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT a.id, a.kind, b.text FROM many a JOIN late b USING (k)
+          true  | SELECT a.day, a.wide, a.tiny, b.flag FROM many a FULL JOIN late b ON a.k = b.k
+          true  | SELECT k, median(id) AS middle, list(kind ORDER BY id) AS kinds FROM many GROUP BY k
+          false | SELECT text, median(id) AS middle FROM many GROUP BY text
+          """)
+  void exchangesRowsWithoutQuery(boolean isDirect, String sql) {
+    Job job = fixture.openJob(fixture.createRequest(sql).withBroadcastLimitBytes(0L));
+    assertThat(runJob(job).stream().flatMap(List::stream).anyMatch(ScanReader.DIRECT::equals))
+        .isEqualTo(isDirect);
+    fixture.assertSameRows(job.getTable(), sql);
   }
 }

@@ -8,6 +8,7 @@ import dev.stagewrite.engine.OwnedVectors;
 import dev.stagewrite.engine.ResultStream;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.parquet.predicate.ValueSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public final class DirectReader implements ChunkSource {
   private final List<SqlType.Field> columns = new ArrayList<>();
   private final List<Integer> fileIndexes = new ArrayList<>();
   private final @Nullable BitSet keptRows;
+  private final Map<String, ValueSet> filters;
 
   /**
    * Creates a reader, which returns text with small dictionaries as an ENUM. No other statement of
@@ -35,9 +37,16 @@ public final class DirectReader implements ChunkSource {
    *
    * @param sourceNames for the name of each result column, in order, the column of {@code file}
    * @param keptRows the indexes of the rows to deliver; null for all
+   * @param filters by column, the values outside which a row may be dropped, such as the keys of a
+   *     join
    */
   public DirectReader(
-      Engine engine, ScanFile file, Map<String, String> sourceNames, @Nullable BitSet keptRows) {
+      Engine engine,
+      ScanFile file,
+      Map<String, String> sourceNames,
+      @Nullable BitSet keptRows,
+      Map<String, ValueSet> filters) {
+    this.filters = filters;
     this.engine = engine;
     this.file = file.selectColumns(Set.copyOf(sourceNames.values()));
     if (EnumColumns.hasEnoughRows(file)) {
@@ -56,7 +65,7 @@ public final class DirectReader implements ChunkSource {
   private SqlType getType(String name) {
     return file.getEnumColumns().names().contains(name)
         ? SqlType.parse(Sql.formatEnumType(file.getEnumColumns().labels()))
-        : file.getColumns().get(fileNames.indexOf(name)).getSqlType();
+        : file.getType(name);
   }
 
   @Override
@@ -69,7 +78,7 @@ public final class DirectReader implements ChunkSource {
     try (OwnedVectors vectors =
             new OwnedVectors(engine, fileNames.stream().map(this::getType).toList());
         PageDecompressor decompressor = new PageDecompressor();
-        ScanCursor cursor = new ScanCursor(file, Map.of(), decompressor)) {
+        ScanCursor cursor = new ScanCursor(file, filters, decompressor)) {
       if (keptRows != null) {
         cursor.setKeptRows(keptRows);
       }

@@ -1,5 +1,6 @@
 package dev.stagewrite.parquet.scan;
 
+import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.parquet.CopiedRowGroup;
 import dev.stagewrite.parquet.LocalFile;
 import dev.stagewrite.parquet.PageHeaderReader;
@@ -259,5 +260,14 @@ public final class ScanFile {
 
   public EnumColumns getEnumColumns() {
     return enumColumns;
+  }
+
+  /** Returns the type that DuckDB's reader gives the column {@code name}. */
+  public SqlType getType(String name) {
+    return columns.stream()
+        .filter(column -> column.getName().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .getSqlType();
   }
 }
