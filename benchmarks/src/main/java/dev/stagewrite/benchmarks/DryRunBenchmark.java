@@ -93,6 +93,10 @@ public final class DryRunBenchmark implements Callable<Integer> {
     store.setLatency(Duration.ZERO);
     try (Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1)) {
       for (String name : List.of("events", "current_events", "previous_events", "shipments")) {
+        if (SuiteQuery.selectQueries(queryNames).stream()
+            .noneMatch(query -> query.getInputs(ROOT).containsKey(name))) {
+          continue;
+        }
         try (Stream<Path> files = Files.list(templates.resolve("nightly/" + name).toPath())) {
           SyntheticTable table =
               new SyntheticTable(

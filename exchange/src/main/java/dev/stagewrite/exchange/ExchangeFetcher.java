@@ -21,8 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Copies a batch's segments from the objects of their producers to one local file. Thread-safe. */
-public final class ExchangeFetcher implements AutoCloseable {
+/**
+ * Copies a batch's segments from the objects of their producers to one local file, with about one
+ * request for each worker. Thread-safe.
+ */
+public final class ExchangeFetcher implements SegmentSource {
   static final int REQUEST_CONCURRENCY = 16;
 
   /** How long a fetch is kept for the next attempt of its batch, which may run elsewhere. */
@@ -50,13 +53,7 @@ public final class ExchangeFetcher implements AutoCloseable {
     this.scratchRoot = scratchRoot;
   }
 
-  /**
-   * Fetches and verifies the segments of {@code output} that hold {@code range}, with about one
-   * request for each worker. {@code checkCancellation} runs before each request and may throw.
-   *
-   * @throws ExchangeLostException after it has tried all objects, so that it names every lost one.
-   *     The next call for {@code range} fetches only those.
-   */
+  @Override
   public FetchedExchange fetchRange(
       OutputHandle output, ExchangeSource source, ExchangeRange range, Runnable checkCancellation) {
     FetchKey key = new FetchKey(output.stageIndex, source, range);
@@ -136,7 +133,6 @@ public final class ExchangeFetcher implements AutoCloseable {
     }
   }
 
-  /** Deletes the retained files. No fetch may be running. */
   @Override
   public void close() {
     for (FetchKey key : List.copyOf(retainedFetches.asMap().keySet())) {

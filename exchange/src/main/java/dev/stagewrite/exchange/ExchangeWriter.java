@@ -24,7 +24,7 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the result of a stage's query into an exchange object. */
-public final class ExchangeWriter implements AutoCloseable {
+public final class ExchangeWriter implements SegmentSink {
   /** The smallest unit in which an exchange without keys can be divided among batches. */
   private static final long SEQUENCE_SEGMENT_BYTES = 1 << 20;
 
@@ -173,7 +173,7 @@ public final class ExchangeWriter implements AutoCloseable {
         .formatted(formatHash(sink), range.partCount(), range.firstPart(), range.endPart() - 1);
   }
 
-  /** Reads the bounds of a sink that has ranges. The stage's views must exist in {@code engine}. */
+  @Override
   public void loadRanges(Engine engine) {
     RangePartitioning ranges = sink.ranges();
     if (ranges != null) {
@@ -182,10 +182,7 @@ public final class ExchangeWriter implements AutoCloseable {
     }
   }
 
-  /**
-   * Runs {@code query} and encodes the rows that pass {@code keyFilter}, after those of earlier
-   * calls.
-   */
+  @Override
   public void writeRows(ChunkSource query, RowType rowType, @Nullable KeyFilter keyFilter) {
     if (blocks == null) {
       blocks =
@@ -196,12 +193,12 @@ public final class ExchangeWriter implements AutoCloseable {
     blocks.writeRows(query, keyFilter);
   }
 
-  /** Returns the size of the rows encoded so far. Any thread may call it. */
+  @Override
   public long getSizeBytes() {
     return spool.getSizeBytes();
   }
 
-  /** Returns the object, whose payload is valid until this writer is closed. */
+  @Override
   public ExchangeFile finishFile(boolean isUnreduced) {
     try (BlockWriter finished = requireNonNull(blocks)) {
       blocks = null;

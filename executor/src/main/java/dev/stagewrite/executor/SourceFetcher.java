@@ -6,6 +6,7 @@ import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.FetchedExchange;
 import dev.stagewrite.exchange.OutputHandle;
 import dev.stagewrite.exchange.RefinedRows;
+import dev.stagewrite.exchange.SegmentSource;
 import dev.stagewrite.exchange.block.SortedRows;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.InputFetcher;
@@ -42,7 +43,7 @@ final class SourceFetcher implements AutoCloseable {
   private final long sortHeapBytes;
   private final Path scratchRoot;
   private final InputFetcher inputFetcher;
-  private final ExchangeFetcher exchangeFetcher;
+  private final SegmentSource exchangeFetcher;
 
   private final Map<StageSource, SharedSource> sharedSources = new ConcurrentHashMap<>();
 

@@ -25,6 +25,9 @@ public final class BatchSizer {
   /** With more batches for each slot than this, the last round is a small share of the job. */
   private static final int MAXIMUM_SIMULATED_ROUND_COUNT = 20;
 
+  /** The simulation holds 16 times this many parts of files, which take gigabytes beyond it. */
+  private static final int MAXIMUM_SIMULATED_BATCH_COUNT = 50_000;
+
   private static final List<Double> SIZE_FACTORS = List.of(1.0, 1.1, 1.25, 0.6, 0.5, 0.33, 0.25);
 
   /** The batch size at a job's start and end. A smaller one would rarely cut a row group. */
@@ -125,7 +128,8 @@ public final class BatchSizer {
         Math.max(
             minimumRoundCount, Math.round((double) totalBytes / slotCount / LARGE_BATCH_BYTES));
     long evenBytes = totalBytes / (slotCount * roundCount) + 1;
-    if (roundCount > MAXIMUM_SIMULATED_ROUND_COUNT) {
+    if (roundCount > MAXIMUM_SIMULATED_ROUND_COUNT
+        || roundCount * slotCount > MAXIMUM_SIMULATED_BATCH_COUNT) {
       return evenBytes;
     }
     List<Long> sizes =
