@@ -44,6 +44,9 @@ final class SurrogateKeyPlanner {
           Kind.DECIMAL,
           Kind.DATE);
 
+  /** A surrogate key saves about 300 ns for each row, and one more stage takes about 30 ms. */
+  private static final double STAGE_ROW_COUNT = 100_000;
+
   /** The stored size of a surrogate key. */
   private static final double STORED_KEY_BYTES = 2;
 
@@ -120,12 +123,12 @@ final class SurrogateKeyPlanner {
 
   /** All slots wait for one more stage, which sorts the dimension on one of them. */
   private boolean isSurrogateCheaper(Subplan input, Source.InputScan dimension, List<String> keys) {
-    double stageRowCount =
-        dimension.estimate().rowCount()
-            + (settings.sizing().batchSizeBytes() == null ? ExchangePlanner.SMALL_ROW_COUNT : 0);
+    double waitingRowCount =
+        2 * dimension.estimate().rowCount()
+            + (settings.sizing().batchSizeBytes() == null ? STAGE_ROW_COUNT : 0);
     return dimension.mode() == ReadMode.WHOLE
         && input.estimate().getHashedRowBytes(keys) >= Estimate.HASH_ENTRY_BYTES + WIDE_KEY_BYTES
-        && input.estimate().rowCount() > 2 * stageRowCount * settings.sizing().slotCount()
+        && input.estimate().rowCount() > waitingRowCount * settings.sizing().slotCount()
         && Collections.frequency(JoinFilterPlanner.listViews(input.root()), dimension.viewName())
             == 1;
   }
