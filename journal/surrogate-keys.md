@@ -27,3 +27,8 @@ Aggregating the events below the join was not built. A distinct count would need
 DuckDB's `compressed_materialization` narrows an integer key by its statistics, and grouping a dictionary-encoded column was slower with it.
 Without it, `top_customers` took 0.56 s (0.52 to 0.62) in place of 0.73 (0.65 to 0.74). TPC-H's geometric mean went from 0.665 to 0.656 s, but query 5 from
 0.80 (0.74 to 0.94) to 0.95 (0.82 to 0.95).
+
+## With many slots
+
+The rule asked for 400,000 rows for each slot. From 10 slots on, `monthly_statements` at scale 0.2 therefore lost its surrogate key, and took
+8.3 CPU seconds against about 5.6. That is over 300 ns for each row, so 100,000 rows already pay for a stage of 30 ms.

@@ -10,4 +10,7 @@ package dev.stagewrite.plan;
  *     =}) to those of a build row
  */
 public record JoinOption(
-    String probeView, String buildView, boolean canBroadcast, boolean canFilterProbe) {}
+    String probeView, String buildView, boolean canBroadcast, boolean canFilterProbe) {
+  /** A filter of this many keys takes 50 MB of each worker's heap. */
+  public static final long MAXIMUM_FILTER_ROW_COUNT = 32_000_000;
+}

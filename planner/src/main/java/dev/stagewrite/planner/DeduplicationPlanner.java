@@ -1,17 +1,16 @@
 package dev.stagewrite.planner;
 
-import dev.stagewrite.exchange.ExchangeWriter;
-import dev.stagewrite.input.InputFile;
+import static dev.stagewrite.planner.SplitPositions.POSITION_BYTES;
+import static dev.stagewrite.planner.SplitPositions.SPLIT_ID;
+import static dev.stagewrite.planner.SplitPositions.assignBatches;
+import static dev.stagewrite.planner.SplitPositions.pruneColumns;
+
 import dev.stagewrite.plan.BatchDescription;
-import dev.stagewrite.plan.BatchInput;
-import dev.stagewrite.plan.ExchangeRange;
-import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.RepeatedKeys;
 import dev.stagewrite.planner.estimate.Estimate;
 import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.AggregateCall;
-import dev.stagewrite.sql.relation.ColumnPruner;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.ExpressionFactory;
 import dev.stagewrite.sql.relation.Filter;
@@ -28,12 +27,10 @@ import dev.stagewrite.sql.relation.WindowCall;
 import dev.stagewrite.sql.syntax.OrderKey;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,15 +45,7 @@ final class DeduplicationPlanner {
    */
   private static final double WIDE_ROW_FACTOR = 1.5;
 
-  /** The stored size of a row's split id and number in an exchange. */
-  private static final double POSITION_BYTES = 2;
-
-  /** Each of this many parts of the hash range lies in one exchange partition, or rarely in two. */
-  private static final int HASH_PART_BITS = 30;
-
   private static final Expression ROW_NUMBER = Expression.of("row_number() OVER ()");
-  private static final Expression SPLIT_ID =
-      Expression.of("CAST(getvariable('" + BatchInput.SPLIT_ID_VARIABLE + "') AS INTEGER)");
   static final Expression FIRST_RANK = Expression.of("CAST(1 AS BIGINT)");
 
   private final PlanningContext context;
@@ -136,13 +125,7 @@ final class DeduplicationPlanner {
   boolean isKeyExchangeCheaper(Window window, Subplan input) {
     if (!settings.isAdaptive()
         || window.keys().isEmpty()
-        || !Determinism.repeatsOrder(input.root())
-        || !input.sources().stream()
-            .allMatch(
-                source ->
-                    source instanceof Source.InputScan scan
-                        && scan.mode() == ReadMode.SPLIT
-                        && scan.division() == null)
+        || !SplitPositions.canScanTwice(input)
         || exchanges.isReductionLarge(input, window.keys())) {
       return false;
     }
@@ -160,29 +143,23 @@ final class DeduplicationPlanner {
     String splitId = factory.createColumn();
     String number = factory.createColumn();
     Subplan keys = pruneColumns(input, listRankedColumns(window));
-    List<BatchDescription> splits = listSplits(keys);
+    SplitPositions positions =
+        new SplitPositions(context, exchanges, settings.sizing().slotCount());
+    List<BatchDescription> splits = positions.listSplits(keys);
     keys = assignBatches(keys, splits);
     keys = keys.addOperator(numberRows(keys.root(), number));
     keys = keys.selectColumns(keys.root().listColumns(), Map.of(splitId, SPLIT_ID));
 
     boolean keepsMostRows = keepsMostRows(window, input);
-    Subplan positions =
-        exchanges.exchangeRows(
+    Subplan returned =
+        positions.returnPositions(
             exchangeAndRank(window, keys, number, keepsMostRows)
                 .selectColumns(List.of(splitId, number), Map.of()),
-            ReadMode.BY_SPLIT,
-            List.of(splitId));
-    Operator ownPositions = filterRows(positions.root(), "%s = " + SPLIT_ID.getSql(), splitId);
-
-    Subplan rows = assignBatches(input, addRanges(splits, positions.sources().get(0).viewName()));
-    List<Source> sources = new ArrayList<>(rows.sources());
-    sources.addAll(positions.sources());
-    return new Subplan(
-        selectByNumber(window, rows.root(), ownPositions, number, keepsMostRows),
-        sources,
-        Map.of(),
-        input.estimate(),
-        List.of());
+            splitId,
+            input,
+            splits);
+    return returned.withRoot(
+        selectByNumber(window, input.root(), returned.root(), number, keepsMostRows));
   }
 
   /**
@@ -285,69 +262,6 @@ final class DeduplicationPlanner {
         window.mapInputs(unused -> rows),
         selectsOutranked ? "%s > 1" : "%s = 1",
         getRankColumn(window));
-  }
-
-  /** Returns one batch for each split, whose id is its index. */
-  private List<BatchDescription> listSplits(Subplan keys) {
-    int roundCount =
-        BatchSizer.chooseMinimumRoundCount(
-            keys.estimateInputBytes(),
-            keys.estimateOutputBytes(),
-            0,
-            settings.sizing().slotCount());
-    List<BatchDescription> splits = new ArrayList<>();
-    for (Source source : keys.sources()) {
-      for (List<InputFile> files :
-          context
-              .divider()
-              .splitForExchange(((Source.InputScan) source).input().files(), roundCount)) {
-        splits.add(
-            BatchDescription.of(source.viewName(), new BatchInput(files, null, splits.size())));
-      }
-    }
-    return splits;
-  }
-
-  /** Gives each of {@code splits} the part of the exchange {@code viewName} that holds its id. */
-  private List<BatchDescription> addRanges(List<BatchDescription> splits, String viewName) {
-    List<Integer> parts =
-        context
-            .engine()
-            .query(
-                "SELECT (%s >> %s)::INTEGER FROM (SELECT range::INTEGER AS id FROM range(%s)) ORDER BY id"
-                    .formatted(
-                        ExchangeWriter.formatHash(new ExchangeSink(List.of(), List.of("id"))),
-                        Long.SIZE - HASH_PART_BITS,
-                        splits.size()),
-                row -> row.getInt(1));
-    return IntStream.range(0, splits.size())
-        .mapToObj(
-            id ->
-                new BatchDescription(
-                    splits.get(id).splits(),
-                    Map.of(
-                        viewName,
-                        new ExchangeRange(
-                            0, 0, parts.get(id), parts.get(id) + 1, 1 << HASH_PART_BITS, 0))))
-        .toList();
-  }
-
-  private static Subplan assignBatches(Subplan scans, List<BatchDescription> batches) {
-    Map<String, String> keyColumns = new HashMap<>();
-    scans.sources().forEach(source -> keyColumns.put(source.viewName(), "its files"));
-    KeyDivision division = new KeyDivision(keyColumns, "fixed splits", batches);
-    return scans.fixDivision(source -> ((Source.InputScan) source).withDivision(division));
-  }
-
-  /** Returns a subplan of only {@code columns}, whose scans fetch only what those need. */
-  private static Subplan pruneColumns(Subplan scans, Set<String> columns) {
-    Operator root = ColumnPruner.pruneColumns(scans.root(), columns);
-    return scans
-        .withRoot(root)
-        .fixDivision(
-            source ->
-                ((Source.InputScan) source)
-                    .withColumns(ColumnPruner.listScannedColumns(root, source.viewName())));
   }
 
   private static Operator filterRows(Operator rows, String template, String column) {

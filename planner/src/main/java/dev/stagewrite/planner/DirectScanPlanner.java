@@ -155,7 +155,7 @@ final class DirectScanPlanner {
         .orElse(item.equals(DeduplicationPlanner.FIRST_RANK));
   }
 
-  private static boolean selectsByRowNumber(Join join) {
+  static boolean selectsByRowNumber(Join join) {
     return (join.type() == JoinType.ANTI || join.type() == JoinType.SEMI)
         && !join.isAsOf()
         && join.conditions().isEmpty()

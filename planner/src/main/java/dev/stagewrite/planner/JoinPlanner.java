@@ -27,6 +27,7 @@ final class JoinPlanner {
   private final ExchangePlanner exchanges;
   private final AggregatePlanner aggregates;
   private final KeyBoundsPruner pruner;
+  private final PositionJoinPlanner positionJoins;
   private final PlannerSettings settings;
 
   /**
@@ -72,7 +73,9 @@ final class JoinPlanner {
       ExchangePlanner exchanges,
       AggregatePlanner aggregates,
       KeyBoundsPruner pruner,
+      PositionJoinPlanner positionJoins,
       PlannerSettings settings) {
+    this.positionJoins = positionJoins;
     this.pruner = pruner;
     this.factory = factory;
     this.exchanges = exchanges;
@@ -119,7 +122,28 @@ final class JoinPlanner {
       return planNullAwareMark(written);
     }
     Sides pruned = pruneProbe(pruneProbe(sides).swapRoles()).swapRoles();
-    return planByInputLayout(pruned).orElseGet(() -> planPartitioned(pruned));
+    // Two scans need not skip the same rows outside the other side's bounds.
+    boolean isProbePruned = !pruned.probe().sources().equals(sides.probe().sources());
+    return planByInputLayout(pruned)
+        .or(() -> isProbePruned ? Optional.empty() : planByPositions(pruned))
+        .orElseGet(() -> planPartitioned(pruned));
+  }
+
+  /** A broadcast or a key filter that the job may choose avoids the second scan as well. */
+  private Optional<Subplan> planByPositions(Sides sides) {
+    boolean mayBeSmall =
+        sides.isBuildSelective()
+            ? sides.build().estimate().rowCount() <= JoinOption.MAXIMUM_FILTER_ROW_COUNT
+            : sides.build().estimateHashTableBytes()
+                < (double) settings.sizing().broadcastLimitBytes();
+    return mayBeSmall
+        ? Optional.empty()
+        : positionJoins.planJoin(
+            sides.join(),
+            sides.isProbeLeft(),
+            sides.probe(),
+            sides.build(),
+            narrow -> planPartitioned(sides.withInputs(narrow, sides.build())));
   }
 
   private Sides pruneProbe(Sides sides) {

@@ -53,9 +53,16 @@ final class KeyPeriodPlanner {
     this.divider = divider;
   }
 
-  /** Returns the periods other than 0 of the exchanges that {@code consumers} read. */
+  /** Returns the periods of the exchanges that {@code consumers} read. */
   Map<PendingStage, Long> choosePeriods(Collection<Subplan> consumers) {
     Map<PendingStage, Long> periods = new HashMap<>();
+    for (Subplan consumer : consumers) {
+      for (Source source : consumer.sources()) {
+        if (source instanceof Source.StageResult result && source.mode() == ReadMode.BY_SPLIT) {
+          periods.put(result.producer(), result.producer().getKeyPeriod());
+        }
+      }
+    }
     for (Set<PendingStage> group : groupProducers(consumers)) {
       List<Bounds> inputs = new ArrayList<>();
       if (group.stream()

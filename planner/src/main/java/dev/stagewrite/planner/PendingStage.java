@@ -14,6 +14,7 @@ final class PendingStage {
   private final @Nullable Operator unreducedRoot;
   private List<String> keyColumns;
   private boolean allowsKeyChoice;
+  private long keyPeriod;
   private @Nullable RepeatedKeys repeatedKeys;
 
   /** {@code unreducedRoot} is the subplan without its last, optional reduction. */
@@ -42,6 +43,15 @@ final class PendingStage {
 
   void setRepeatedKeys(RepeatedKeys keys) {
     repeatedKeys = keys;
+  }
+
+  /** Returns the period on which its consumer relies, or 0 if any hash will do. */
+  long getKeyPeriod() {
+    return keyPeriod;
+  }
+
+  void setKeyPeriod(long period) {
+    keyPeriod = period;
   }
 
   /** Lets one consumer set the keys, which changes the order of the rows. */

@@ -73,10 +73,15 @@ final class StageDistributor {
             exchanges,
             new DeduplicationPlanner(context, exchanges, settings),
             this::planOperator);
+    this.allOperators = SharedReference.listAllOperators(root);
     this.joins =
         new JoinPlanner(
-            factory, exchanges, aggregates, new KeyBoundsPruner(context.divider()), settings);
-    this.allOperators = SharedReference.listAllOperators(root);
+            factory,
+            exchanges,
+            aggregates,
+            new KeyBoundsPruner(context.divider()),
+            new PositionJoinPlanner(context, exchanges, settings, allOperators),
+            settings);
     this.orderedUnions = new OrderedUnions(allOperators);
   }
 

@@ -10,6 +10,8 @@ import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.executor.ScanReader;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -87,10 +89,13 @@ class HeapOperatorTest {
     }
     new Committer(job).commitJob();
     fixture.assertSameRows(job.getTable(), request.sql());
+    List<StagePlan> stages = QueryPlan.of(job).stages();
     return new Outcome(
         usesHeap,
-        QueryPlan.of(job).stages().stream()
-            .anyMatch(stage -> stage.sink() instanceof ExchangeSink sink && sink.keyPeriod() > 0));
+        stages.stream()
+            .flatMap(stage -> stage.listExchanges(ReadMode.PARTITIONED).stream())
+            .map(source -> (ExchangeSink) stages.get(source.producerStage()).sink())
+            .anyMatch(sink -> sink.keyPeriod() > 0));
   }
 
   static IntStream listSeeds() {

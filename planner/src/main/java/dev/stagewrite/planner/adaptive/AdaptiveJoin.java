@@ -40,9 +40,6 @@ record AdaptiveJoin(
    */
   private static final int EXCHANGE_COST_FACTOR = 2;
 
-  /** A filter of this many keys takes 50 MB of each worker's heap. */
-  private static final long MAXIMUM_FILTER_ROW_COUNT = 32_000_000;
-
   /** Every worker fetches the whole build side to build the filter. */
   private static final long MAXIMUM_FILTER_SOURCE_BYTES = 512_000_000;
 
@@ -130,7 +127,7 @@ record AdaptiveJoin(
    */
   boolean shouldFilter(SizingSettings settings, ExchangeSizes build, long probeBytes) {
     return option.canFilterProbe()
-        && build.rowCount() <= MAXIMUM_FILTER_ROW_COUNT
+        && build.rowCount() <= JoinOption.MAXIMUM_FILTER_ROW_COUNT
         && build.sumSizeBytes()
             <= Math.min(
                 MAXIMUM_FILTER_SOURCE_BYTES,

@@ -91,8 +91,12 @@ record MergePolicy(ExchangeSizer sizer) {
     if (!plan.hasMergeStage(stageIndex)
         || !(stage.sink() instanceof ExchangeSink sink)
         || sink.keyColumns().isEmpty()) {
-      return sizer.assignPartitionCount(
-          stage, sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount());
+      return separateSplits(
+          plan,
+          stageIndex,
+          sizer.assignPartitionCount(
+              stage, sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount()),
+          sizes);
     }
     int readerCount =
         countReaders(
@@ -104,6 +108,24 @@ record MergePolicy(ExchangeSizer sizer) {
         sink.withPartitionCount(
             chooseCoarseCount(
                 sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount(), readerCount)));
+  }
+
+  /** A split reads its whole partition, so a large BY_SPLIT exchange gets one for each split. */
+  private static StagePlan separateSplits(
+      QueryPlan plan, int stageIndex, StagePlan stage, ProducerSizes sizes) {
+    if (!(stage.sink() instanceof ExchangeSink sink)
+        || plan.listConsumers(stageIndex).stream()
+            .flatMap(
+                consumer -> plan.stages().get(consumer).listExchanges(ReadMode.BY_SPLIT).stream())
+            .noneMatch(source -> source.producerStage() == stageIndex)) {
+      return stage;
+    }
+    // The period is the number of splits.
+    long count =
+        Math.min(
+            Math.min(sink.keyPeriod(), sizes.outputBytes() / PASS_BYTES),
+            MAXIMUM_SEGMENT_COUNT / Math.max(1, sizes.batchCount()));
+    return stage.withSink(sink.withPartitionCount((int) Math.max(sink.partitionCount(), count)));
   }
 
   static long estimateOutputBytes(QueryPlan plan, int stageIndex) {

@@ -118,8 +118,9 @@ public final class Estimator {
           Math.max(
               1,
               Math.min(keyCount, Math.min(left.unfilteredRowCount(), right.unfilteredRowCount())));
+      double selectivity = join.conditions().isEmpty() ? 1 : DEFAULT_SELECTIVITY;
       return new Estimate(
-          countJoinedRows(join, left.rowCount(), right.rowCount(), keyCount),
+          countJoinedRows(join, left.rowCount(), right.rowCount(), keyCount / selectivity),
           countJoinedRows(join, left.unfilteredRowCount(), right.unfilteredRowCount(), keyCount),
           columns);
     } else if (operator instanceof SetOperation operation) {

@@ -1,0 +1,110 @@
+package dev.stagewrite.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.planner.request.QueryRequest;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A join exchanges positions in place of wide rows only where that is cheaper. */
+class PositionJoinTest {
+  private static final String LATEST_SQL =
+      "(FROM e QUALIFY row_number() OVER (PARTITION BY id ORDER BY n DESC) = 1)";
+
+  @TempDir private static Path directory;
+  private static QueryFixture fixture;
+
+  @BeforeAll
+  static void createInputs() throws SQLException {
+    fixture = new QueryFixture(directory);
+    fixture.addInput(
+        "e",
+        """
+        SELECT range AS n, (hash(range % 11500) >> 4)::BIGINT AS id,
+          nullif((hash(range) % 3100)::BIGINT, 7) AS k, range % 100 AS weight,
+          md5(range::VARCHAR) || md5((-range - 1)::VARCHAR) || sha256(range::VARCHAR) AS payload
+        FROM range(12000)""",
+        4);
+    fixture.addInput(
+        "s",
+        """
+        SELECT range * 2 % 3401 AS k, range % 90 AS maximum,
+          sha256(range::VARCHAR) || sha256((-range - 1)::VARCHAR) AS note FROM range(3600)""",
+        2);
+    fixture.addInput("early", "SELECT range AS n, range % 7 AS maximum FROM range(2000)", 2);
+  }
+
+  @AfterAll
+  static void closeFixture() throws SQLException {
+    fixture.close();
+  }
+
+  private static QueryRequest createRequest(String sql) {
+    return fixture.createRequest(sql.replace("LATEST", LATEST_SQL)).withBroadcastLimitBytes(0L);
+  }
+
+  /** Returns whether the result of a join goes back to the splits. */
+  private static boolean joinsPositions(QueryPlan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> stage.listExchanges(ReadMode.BY_SPLIT).stream())
+        .anyMatch(
+            source ->
+                plan.stages().subList(0, source.producerStage() + 1).stream()
+                    .anyMatch(stage -> !stage.hints().joinOptions().isEmpty()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT n, payload, maximum FROM e JOIN s USING (k)
+          true  | SELECT n, payload, s.k FROM s RIGHT JOIN e ON e.k = s.k AND weight > maximum
+          true  | SELECT n, payload FROM e ANTI JOIN s USING (k)
+          true  | SELECT payload FROM (FROM e WHERE n % 3 > 0) e SEMI JOIN s ON s.k = e.k AND maximum < weight
+          true  | SELECT payload, maximum FROM (FROM e UNION ALL FROM e WHERE n < 99) JOIN s USING (k)
+          true  | SELECT u, payload, maximum FROM (SELECT *, unnest([1, n]) AS u FROM e) JOIN s USING (k)
+          true  | SELECT e.*, weight - maximum AS excess FROM LATEST e JOIN s USING (k) WHERE weight > maximum
+          true  | SELECT k, upper(payload) AS text, maximum FROM (FROM LATEST WHERE n % 5 > 0) LEFT JOIN s USING (k)
+          true  | SELECT maximum, max(payload) AS last FROM e JOIN s USING (k) GROUP BY 1
+          false | SELECT n, weight, maximum FROM e JOIN s USING (k)
+          false | SELECT n, payload, note FROM e JOIN s USING (k)
+          false | SELECT n, payload, maximum FROM e FULL JOIN s USING (k)
+          false | SELECT k, max(payload) AS last, sum(maximum) AS total FROM e JOIN s USING (k) GROUP BY k
+          """)
+  void exchangesPositionsOfWideRows(boolean expectsPositions, String sql) {
+    assertThat(joinsPositions(fixture.runAndCompare(createRequest(sql), 1)))
+        .isEqualTo(expectsPositions);
+  }
+
+  /** The readers may skip different rows of a scan that only the other side's bounds prune. */
+  @Test
+  void doesNotNumberTheRowsOfAPrunedScan() {
+    String sql = "SELECT payload, maximum FROM e JOIN early ON e.k = early.n";
+    assertThat(joinsPositions(fixture.runAndCompare(createRequest(sql), 1))).isFalse();
+  }
+
+  @Test
+  void arrangesTheAttachedRowsInPartitions() {
+    QueryPlan plan =
+        fixture.runAndCompare(
+            createRequest("SELECT weight, payload, maximum FROM LATEST JOIN s USING (k)")
+                .withPartitionBy(List.of("maximum")),
+            2);
+    assertThat(joinsPositions(plan)).isTrue();
+    StagePlan attaching = plan.stages().get(plan.stages().size() - 2);
+    assertThat(attaching.listScans()).hasSize(1);
+    assertThat(attaching.sink()).isInstanceOf(ExchangeSink.class);
+  }
+}
