@@ -14,6 +14,7 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ScanSource;
@@ -24,10 +25,14 @@ import dev.stagewrite.planner.source.IcebergSource;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.RowChange;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -35,6 +40,9 @@ import java.util.stream.IntStream;
 public record CorrectionPlanner(
     Table table, Engine engine, QueryRequest request, SqlPlanner sqlPlanner) {
   private static final String BASE = BaseVersion.INPUT_NAME;
+
+  /** Each of these columns is exchanged once more for every changed row. */
+  private static final int MAXIMUM_LABEL_COUNT = 3;
 
   /** Defines the job that only adds the rows of a request's SQL. */
   @FunctionalInterface
@@ -130,12 +138,44 @@ public record CorrectionPlanner(
                             input ->
                                 PinnedInput.ofParquet(input.name(), input.columns(), List.of()))
                         .toList()));
+    RowChange statement = ChangeQuery.parseStatement(engine, request.sql());
+    int changeStage = findChangeStage(plan);
     return RowChangePlanner.defineJob(
         table,
         Optional.of(head),
-        WriteMode.valueOf(ChangeQuery.parseStatement(engine, request.sql()).kind().name()),
+        WriteMode.valueOf(statement.kind().name()),
         query,
-        new RowSelector.Positions(findChangeStage(plan), source.selectFiles(filters), filters));
+        new RowSelector.Positions(
+            changeStage,
+            selectLabelColumns(
+                statement,
+                target.getColumns(),
+                (ExchangeSink) plan.stages().get(changeStage).sink()),
+            source.selectFiles(filters),
+            filters));
+  }
+
+  /** Returns the written columns that the statement's join with its source names. */
+  private static Map<String, ExchangeColumn> selectLabelColumns(
+      RowChange statement, List<Column> tableColumns, ExchangeSink changes) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    names.addAll(statement.usingColumns());
+    SqlExpression condition = statement.condition();
+    if (condition != null && statement.source() != null) {
+      condition
+          .findOwnNodes(SqlExpression.ColumnReference.class)
+          .forEach(column -> names.add(column.getName()));
+    }
+    Map<String, ExchangeColumn> columns = new LinkedHashMap<>();
+    List<ExchangeColumn> written =
+        changes.columns().subList(ChangeColumns.NAMES.size(), changes.columns().size());
+    for (int index = 0; index < Math.min(tableColumns.size(), written.size()); index++) {
+      Column column = tableColumns.get(index);
+      if (names.contains(column.name()) && columns.size() < MAXIMUM_LABEL_COUNT) {
+        columns.put(column.name(), written.get(index));
+      }
+    }
+    return columns;
   }
 
   /** Returns the last stage that computes the rows of an exchange. */

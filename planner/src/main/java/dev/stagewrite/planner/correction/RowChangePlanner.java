@@ -127,7 +127,7 @@ public final class RowChangePlanner {
       search.planStageKeys(stageKeys, keys);
       sourceStage = stageKeys.stageIndex();
     } else if (selector instanceof RowSelector.Positions positions) {
-      search.planPositions(positions.stageIndex());
+      search.planPositions(positions.stageIndex(), positions.labelColumns());
       sourceStage = positions.stageIndex();
     } else {
       search.planResultKeys(keys);

@@ -1,8 +1,10 @@
 package dev.stagewrite.planner.correction;
 
 import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.JoinFilter;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The rows of the base version that a row change removes. */
@@ -46,9 +48,14 @@ public sealed interface RowSelector {
    * The rows that the exchange of one of the query's stages names, whose first columns have the
    * values of {@link ChangeColumns}. A row that is replaced and named twice fails the job.
    *
+   * @param labelColumns the exchange's columns by which that failure names the row, by their names
+   *     in the table
    * @param selection the files that gave the query its file ids
    */
   record Positions(
-      int stageIndex, BaseVersion.Selection selection, @Override List<InputFilter> filters)
+      int stageIndex,
+      Map<String, ExchangeColumn> labelColumns,
+      BaseVersion.Selection selection,
+      @Override List<InputFilter> filters)
       implements RowSelector {}
 }

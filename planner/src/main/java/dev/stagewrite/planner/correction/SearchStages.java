@@ -23,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -101,9 +102,10 @@ final class SearchStages {
         selector.baseFilters());
   }
 
-  void planPositions(int changeStage) {
+  void planPositions(int changeStage, Map<String, ExchangeColumn> labelColumns) {
     List<ExchangeColumn> columns = new ArrayList<>(listPositionColumns());
     columns.add(ExchangeColumn.of(new Column(ChangeColumns.IS_WRITTEN, "BOOLEAN")));
+    columns.addAll(labelColumns.values());
     String items = String.join(", ", ChangeColumns.NAMES);
     String removedRows =
         "%s AS changes(%s) WHERE %s IS NOT NULL".formatted(CHANGES, items, ChangeColumns.FILE_ID);
@@ -111,7 +113,10 @@ final class SearchStages {
         Step.HASH_POSITIONS,
         Step.MERGE_POSITIONS,
         createStage(
-            "SELECT " + items + " FROM " + removedRows,
+            "SELECT "
+                + formatNames(columns.stream().map(ExchangeColumn::name).toList())
+                + " FROM "
+                + removedRows,
             "hash the positions of the changed rows by file, if they are many",
             new ExchangeSink(columns, List.of(ChangeColumns.FILE_ID)),
             new ExchangeSource(CHANGES, changeStage, ReadMode.SPLIT)));
@@ -120,8 +125,7 @@ final class SearchStages {
             .formatted(
                 ChangeColumns.FILE_ID,
                 ChangeColumns.IS_WRITTEN,
-                Sql.quoteLiteral(
-                    "Several source rows match one row of the table, and at least one of them updates it. Reduce the source to one row for each key, for example with QUALIFY row_number() OVER (PARTITION BY key ORDER BY ...) = 1"),
+                formatDuplicateMessage(labelColumns),
                 ChangeColumns.POSITION,
                 removedRows,
                 POSITION_ITEMS);
@@ -136,6 +140,20 @@ final class SearchStages {
             FIND_DESCRIPTION,
             new PositionSink(),
             new ExchangeSource(CHANGES, changeStage, ReadMode.WHOLE)));
+  }
+
+  private static String formatDuplicateMessage(Map<String, ExchangeColumn> labelColumns) {
+    StringJoiner values = new StringJoiner(", ', ', ", ", ' to ', ", "").setEmptyValue("");
+    labelColumns.forEach(
+        (name, column) ->
+            values.add(
+                "%s, coalesce(max(%s)::VARCHAR, 'NULL')"
+                    .formatted(Sql.quoteLiteral(name + "="), Sql.quoteIdentifier(column.name()))));
+    return "concat('Several source rows match one row of the table, and one of them updates it'%s, %s)"
+        .formatted(
+            values,
+            Sql.quoteLiteral(
+                ". Reduce the source to one row for each key, for example with QUALIFY row_number() OVER (PARTITION BY key ORDER BY ...) = 1"));
   }
 
   private void hashKeys(
