@@ -12,6 +12,7 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.sql.statement.SqlLexer;
 import java.io.IOException;
@@ -54,21 +55,25 @@ class RowStatementTest {
     fixture.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void everyFormGivesRowsOfDuckDb(boolean isMergeOnRead) throws IOException {
+  /** The statements alternate between both write modes, and between broadcasts and exchanges. */
+  @Test
+  void everyFormGivesRowsOfDuckDb() throws IOException {
     ChangedTable table =
         createTable(
             request ->
-                isMergeOnRead
-                    ? request
-                        .withProperties(ChangedTable.MERGE_ON_READ)
-                        .withPartitionBy(List.of("day"))
-                    : request);
+                request.withProperties(ChangedTable.MERGE_ON_READ).withPartitionBy(List.of("day")));
+    Map<String, String> copyOnWrite =
+        Map.of("write.delete.mode", "", "write.update.mode", "", "write.merge.mode", "");
     try (InputStream script =
         requireNonNull(getClass().getResourceAsStream("row-statements.sql"))) {
-      for (String sql : SqlLexer.splitScript(new String(script.readAllBytes(), UTF_8))) {
-        table.applyStatement(sql, isMergeOnRead ? NO_LIMIT : 0);
+      List<String> statements = SqlLexer.splitScript(new String(script.readAllBytes(), UTF_8));
+      for (int index = 0; index < statements.size(); index++) {
+        table.runJob(
+            table
+                .createStatement(statements.get(index))
+                .withProperties(index % 3 == 0 ? copyOnWrite : ChangedTable.MERGE_ON_READ)
+                .withBroadcastLimitBytes(index % 2 == 0 ? 0 : NO_LIMIT));
+        table.assertRowsAfter(statements.get(index));
       }
     }
   }
@@ -218,6 +223,20 @@ class RowStatementTest {
     table.runJob(table.createStatement(update).withTimeZone("Europe/Berlin"));
 
     table.assertRowsAfter(update);
+  }
+
+  @Test
+  void copiedColumnsBypassTheChoiceOfClause() {
+    ChangedTable table = createTable(request -> request);
+
+    Job job =
+        fixture.openJob(
+            table.createStatement(
+                "MERGE INTO stagewrite_target AS t USING s USING (id) WHEN MATCHED THEN UPDATE SET id = s.id, day = s.day, note = s.note, route = s.route WHEN NOT MATCHED THEN INSERT"));
+
+    assertThat(QueryPlan.of(job).sql())
+        .contains("value_3 :=")
+        .doesNotContainPattern("value_[0124] :=");
   }
 
   private ChangedTable createTable(UnaryOperator<QueryRequest> adapter) {

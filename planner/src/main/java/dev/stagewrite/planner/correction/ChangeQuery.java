@@ -7,7 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
-import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
@@ -26,20 +26,19 @@ import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import dev.stagewrite.sql.syntax.TableSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,6 @@ public final class ChangeQuery {
   private final String target;
   private final @Nullable FromItem source;
   private final boolean writesRows;
-  private List<String> sourceColumns = List.of();
 
   /** Parses {@code text}, whose target has {@code schema}. */
   public ChangeQuery(Engine engine, String text, Schema schema) {
@@ -80,7 +78,7 @@ public final class ChangeQuery {
         tables != null && tables.getName().isEmpty() && tables.listTables().size() == 1
             ? tables.withAlias("unnamed_subquery")
             : tables;
-    this.writesRows = statement.clauses().stream().anyMatch(ChangeQuery::isWriting);
+    this.writesRows = statement.clauses().stream().anyMatch(ClauseValues::isWriting);
   }
 
   static RowChange parseStatement(Engine engine, String text) {
@@ -91,12 +89,6 @@ public final class ChangeQuery {
     }
     throw StagewriteException.ofInvalidInput(
         "Mode merge takes one UPDATE, DELETE or MERGE of the table %s", RowChange.TARGET_NAME);
-  }
-
-  private static boolean isWriting(Clause clause) {
-    return !(clause.action() instanceof RowChange.Delete
-        || clause.action() instanceof RowChange.DoNothing
-        || clause.action() instanceof RowChange.Fail);
   }
 
   /**
@@ -154,33 +146,76 @@ public final class ChangeQuery {
     String withClause =
         removeSuffix(
             SyntaxPrinter.formatQuery(engine, createSelect(null).withCtes(statement.ctes())));
-    if (statement.kind() == RowChange.Kind.MERGE && findSourceName().isPresent()) {
-      sourceColumns =
-          engine.describeQuery(withClause + "SELECT * FROM " + formatSource()).stream()
-              .map(Column::name)
-              .toList();
-    }
+    ClauseValues values = createValues(withClause);
+    Map<Clause, List<String>> rows = new HashMap<>();
+    statement.clauses().stream()
+        .filter(ClauseValues::isWriting)
+        .forEach(clause -> rows.put(clause, values.formatValues(clause)));
+    StringJoiner innerItems = new StringJoiner(", ");
+    innerItems.add(target + "." + ChangeColumns.FILE_ID).add(target + "." + ChangeColumns.POSITION);
     StringJoiner items = new StringJoiner(", ");
     items.add(ChangeColumns.FILE_ID).add(ChangeColumns.POSITION);
     items.add(CHANGE + ".is_written AS " + ChangeColumns.IS_WRITTEN);
+    boolean hasDelete =
+        statement.clauses().stream()
+            .anyMatch(clause -> clause.action() instanceof RowChange.Delete);
+    Map<Integer, String> copiedColumns = findCopiedColumns(values, rows.values());
+    List<Integer> packedIndexes = new ArrayList<>();
     for (int index = 0; writesRows && index < columns.size(); index++) {
-      items.add(
-          "%s.value_%s AS %s"
-              .formatted(CHANGE, index, Sql.quoteIdentifier(columns.get(index).name())));
+      String value = "stagewrite_value_" + index;
+      if (copiedColumns.containsKey(index)) {
+        innerItems.add(copiedColumns.get(index) + " AS " + value);
+        // A delete exchanges no values.
+        value = hasDelete ? "CASE WHEN " + CHANGE + ".is_written THEN " + value + " END" : value;
+      } else {
+        packedIndexes.add(index);
+        value = CHANGE + ".value_" + index;
+      }
+      items.add(value + " AS " + Sql.quoteIdentifier(columns.get(index).name()));
     }
-    String rowId = MetadataColumns.ROW_ID.name();
+    if (hasLineage) {
+      innerItems.add(RowLineage.formatRowId(target + ".") + " AS stagewrite_row_id");
+      items.add("stagewrite_row_id AS " + MetadataColumns.ROW_ID.name());
+    }
     return qualifyColumns(
-        "%sSELECT %s%s FROM (SELECT %4$s.%5$s, %4$s.%6$s%7$s, CASE"
-            .formatted(
-                withClause,
-                items,
-                hasLineage ? ", " + rowId : "",
-                target,
-                ChangeColumns.FILE_ID,
-                ChangeColumns.POSITION,
-                hasLineage ? ", " + RowLineage.formatRowId(target + ".") + " AS " + rowId : ""),
-        statement.clauses().stream().map(this::formatClause).collect(Collectors.toList()),
+        values,
+        "%sSELECT %s FROM (SELECT %s, CASE".formatted(withClause, items, innerItems),
+        statement.clauses().stream()
+            .map(clause -> formatClause(clause, formatChange(rows.get(clause), packedIndexes)))
+            .collect(Collectors.toList()),
         " END AS %1$s FROM %2$s) WHERE %1$s IS NOT NULL".formatted(CHANGE, formatTables()));
+  }
+
+  private ClauseValues createValues(String withClause) {
+    String sourceName =
+        source == null || statement.kind() != RowChange.Kind.MERGE ? "" : source.getName();
+    return new ClauseValues(
+        engine,
+        schema,
+        statement.target().getName(),
+        sourceName,
+        sourceName.isEmpty()
+            ? List.of()
+            : engine.describeQuery(withClause + "SELECT * FROM " + formatSource()));
+  }
+
+  /**
+   * Returns, by column index, the value that all {@code rows} copy from one column of the same
+   * type. It cannot fail, so it bypasses the CASE, which DuckDB evaluates twice and which copies
+   * its values.
+   */
+  private Map<Integer, String> findCopiedColumns(
+      ClauseValues values, Collection<List<String>> rows) {
+    Map<Integer, String> copiedColumns = new HashMap<>();
+    Map<String, SqlType> types = rows.isEmpty() ? Map.of() : values.listColumnTypes();
+    for (int index = 0; index < columns.size(); index++) {
+      int columnIndex = index;
+      List<String> texts = rows.stream().map(row -> row.get(columnIndex)).distinct().toList();
+      if (texts.size() == 1 && columns.get(index).type().equals(types.get(texts.get(0)))) {
+        copiedColumns.put(index, texts.get(0));
+      }
+    }
+    return copiedColumns;
   }
 
   private static Query createSelect(@Nullable FromItem from) {
@@ -228,7 +263,7 @@ public final class ChangeQuery {
   }
 
   /** The inner CASE keeps a condition from failing on the rows of another kind of clause. */
-  private String formatClause(Clause clause) {
+  private String formatClause(Clause clause, String change) {
     String hasTarget =
         hasClause(Match.NOT_MATCHED_BY_TARGET)
             ? target + "." + ChangeColumns.FILE_ID + " IS NOT NULL"
@@ -248,109 +283,45 @@ public final class ChangeQuery {
                 ? rowTest
                 : "CASE WHEN %s THEN CAST(%s AS BOOLEAN) END"
                     .formatted(rowTest, formatExpression(condition)),
-            formatAction(clause));
+            formatAction(clause.action(), change));
   }
 
-  /** Casts each value separately, because CASE would first convert all to a common type. */
-  private String formatAction(Clause clause) {
-    if (clause.action() instanceof RowChange.DoNothing) {
-      return formatNoChange("NULL");
-    }
-    if (clause.action() instanceof RowChange.Fail fail) {
+  /** A clause without a change gives NULL or an error the type of {@code change}. */
+  private String formatAction(RowChange.Action action, String change) {
+    if (action instanceof RowChange.Fail fail) {
       SqlExpression message = fail.message();
-      return formatNoChange(
-          "error(concat('A row met the ERROR clause of MERGE', %s))"
-              .formatted(
-                  message == null
-                      ? "NULL"
-                      : "': ' || CAST(" + formatExpression(message) + " AS VARCHAR)"));
+      return "cast_to_type(error(concat('A row met the ERROR clause of MERGE', %s)), %s)"
+          .formatted(
+              message == null
+                  ? "NULL"
+                  : "': ' || CAST(" + formatExpression(message) + " AS VARCHAR)",
+              change);
     }
-    Map<String, String> values = new HashMap<>();
-    listAssignments(clause).forEach((name, value) -> values.put(SqlTypes.foldName(name), value));
-    boolean isUpdate = isWriting(clause) && clause.match() != Match.NOT_MATCHED_BY_TARGET;
-    return formatChange(
-        isWriting(clause),
-        column ->
-            values.getOrDefault(
-                SqlTypes.foldName(column.name()),
-                isUpdate
-                    ? target + "." + Sql.quoteIdentifier(column.name())
-                    : isWriting(clause) ? formatDefault(column.name()) : "NULL"));
+    return action instanceof RowChange.DoNothing ? "cast_to_type(NULL, " + change + ")" : change;
   }
 
-  /** Gives {@code valueSql}, which is NULL or fails, the type of a change. */
-  private String formatNoChange(String valueSql) {
-    return "cast_to_type(%s, %s)".formatted(valueSql, formatChange(false, column -> "NULL"));
-  }
-
-  private String formatChange(boolean isWritten, Function<Column, String> formatValue) {
+  /**
+   * Casts each value separately, because CASE would first convert all to a common type.
+   *
+   * @param row null if the clause writes none
+   */
+  private String formatChange(@Nullable List<String> row, List<Integer> packedIndexes) {
     StringJoiner fields = new StringJoiner(", ", "struct_pack(", ")");
-    fields.add("is_written := " + isWritten);
-    for (int index = 0; writesRows && index < columns.size(); index++) {
-      Column column = columns.get(index);
+    fields.add("is_written := " + (row != null));
+    for (int index : packedIndexes) {
       fields.add(
-          "value_%s := CAST(%s AS %s)".formatted(index, formatValue.apply(column), column.type()));
+          "value_%s := CAST(%s AS %s)"
+              .formatted(index, row == null ? "NULL" : row.get(index), columns.get(index).type()));
     }
     return fields.toString();
-  }
-
-  /** Returns the SQL of each value that a clause states, by column name. */
-  private Map<String, String> listAssignments(Clause clause) {
-    RowChange.Action action = clause.action();
-    List<String> names = columns.stream().map(Column::name).toList();
-    List<SqlExpression> values = action.listExpressions();
-    if (action instanceof RowChange.Update update) {
-      names = update.assignments().stream().map(Item::alias).toList();
-    } else if (action instanceof RowChange.Insert insert && !insert.columns().isEmpty()) {
-      names = insert.columns();
-    } else if (action instanceof RowChange.UpdateAll || action instanceof RowChange.InsertAll) {
-      String sourceName = requireSourceName("reads all columns of the source");
-      values =
-          sourceColumns.stream()
-              .<SqlExpression>map(
-                  name -> new SqlExpression.ColumnReference(List.of(sourceName, name)))
-              .toList();
-      if (action.equals(new RowChange.UpdateAll(true))
-          || action.equals(new RowChange.InsertAll(true))) {
-        names = sourceColumns;
-      }
-    }
-    List<String> texts =
-        SyntaxPrinter.formatExpressions(
-            engine, values.stream().map(value -> qualifyColumn(value, clause.match())).toList());
-    Map<String, String> assignments = new HashMap<>();
-    for (int index = 0; index < values.size(); index++) {
-      assignments.put(
-          names.get(index),
-          values.get(index) instanceof SqlExpression.DefaultKeyword
-              ? formatDefault(names.get(index))
-              : texts.get(index));
-    }
-    return assignments;
-  }
-
-  private String formatDefault(String columnName) {
-    Types.NestedField field = schema.asStruct().caseInsensitiveField(columnName);
-    String value = IcebergTypes.formatValue(field.type(), field.writeDefault());
-    return value == null ? "NULL" : Sql.quoteLiteral(value);
-  }
-
-  /** Saves {@link #qualifyColumns} one binding for each plain column of a long INSERT. */
-  private SqlExpression qualifyColumn(SqlExpression value, Match match) {
-    return match == Match.NOT_MATCHED_BY_TARGET
-            && value instanceof SqlExpression.ColumnReference column
-            && column.path().size() == 1
-            && sourceColumns.stream().anyMatch(name -> SqlTypes.isSameName(name, column.getName()))
-        ? new SqlExpression.ColumnReference(
-            List.of(findSourceName().orElseThrow(), column.getName()))
-        : value;
   }
 
   /**
    * Concatenates the parts of the query. A NOT MATCHED clause sees only one side of the join, so
    * each name in it that the binder finds ambiguous gets that side's alias.
    */
-  private String qualifyColumns(String prefix, List<String> clauses, String suffix) {
+  private String qualifyColumns(
+      ClauseValues values, String prefix, List<String> clauses, String suffix) {
     while (true) {
       String sql = prefix + String.join("", clauses) + suffix;
       SqlError error =
@@ -376,23 +347,10 @@ public final class ChangeQuery {
           statement.clauses().get(index).match() == Match.NOT_MATCHED_BY_SOURCE
               ? target
               : Sql.quoteIdentifier(
-                  requireSourceName("has the unqualified column " + ambiguity.group(1)));
+                  values.requireSourceName("has the unqualified column " + ambiguity.group(1)));
       clauses.set(
           index, new StringBuilder(clauses.get(index)).insert(offset, alias + ".").toString());
     }
-  }
-
-  /** Returns empty if the source is a join, whose tables have names of their own. */
-  private Optional<String> findSourceName() {
-    return Optional.ofNullable(source).map(FromItem::getName).filter(name -> !name.isEmpty());
-  }
-
-  private String requireSourceName(String reason) {
-    return findSourceName()
-        .orElseThrow(
-            () ->
-                StagewriteException.ofInvalidInput(
-                    "A clause of MERGE %s, so write the join after USING as a subquery", reason));
   }
 
   private String formatExpression(SqlExpression expression) {
