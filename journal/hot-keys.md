@@ -41,7 +41,9 @@ thinned to the frame's width, which limits the copies and also the parallelism. 
 | An `ASOF` join with 200 bounds, as before | 1,940 ns |
 | The window itself, for comparison | 300 ns |
 
-So a scalar function searches the bounds. The driver gives such a function no `BLOB` vectors, so the keys are in hex.
+So a scalar function searches the bounds. The driver gives such a function no `BLOB` vectors, so the keys are in hex. With 200 bounds it took 200 ns a row
+over a list of byte arrays, and 120 ns over one array of words, both with the key's encoding. At first the bounds were an argument of every call. With 200,000 bounds,
+the number for terabytes, that cost 880 ns a row, because DuckDB copies a constant string for each chunk. A second function now loads them once for each query.
 
 `avg` as `sum / count` can differ from DuckDB's in the last digit, since DuckDB divides in extended precision. The plan builds DuckDB's aggregate state and finalizes it.
 A quantile of a type other than a number is interpolated by DuckDB too, in a short list with the same weights.

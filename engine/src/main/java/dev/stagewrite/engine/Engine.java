@@ -20,7 +20,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
-import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +89,7 @@ public final class Engine implements AutoCloseable {
             settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
       FractionFunction.registerFunctions(connection);
-      new RangeFunction().registerFunction(connection, RangeFunction.NAME, DuckDBColumnType.BIGINT);
+      RangeFunction.registerFunctions(connection);
       // The calendar would otherwise follow the machine's locale. DuckDB drops the minutes of
       // UTC+05:30, but not those of GMT+05:30.
       execute(

@@ -139,15 +139,11 @@ record OrderRanges(
             .toList());
   }
 
-  /** Rows with the columns of the first two arguments of {@link RangeFunction}. */
-  record BoundedRows(Subplan rows, List<String> boundColumns) {
+  /** Rows with a column that refers to the loaded bounds. */
+  record BoundedRows(Subplan rows, String boundsColumn) {
     Expression findRange(Expression key, Expression fraction) {
       return Expression.of(
-          RangeFunction.NAME + "(%s, %s, hex(%s), %s)",
-          ofColumn(boundColumns.get(0)),
-          ofColumn(boundColumns.get(1)),
-          key,
-          fraction);
+          RangeFunction.NAME + "(hex(%s), %s, %s)", key, fraction, ofColumn(boundsColumn));
     }
   }
 
@@ -163,11 +159,20 @@ record OrderRanges(
     Subplan rows =
         isCheapToRepeat ? input : exchanges.exchangeRows(input, ReadMode.SPLIT, List.of());
     Subplan bounds = chooseBounds(exchanges, rows, maximumRangeCount, minimumWidth);
+    String column = context.factory().createColumn();
+    Expression call =
+        Expression.of(
+            RangeFunction.LOADER_NAME + "(%s, %s)",
+            bounds.root().listColumns().stream()
+                .map(Expression::ofColumn)
+                .toArray(Expression[]::new));
     return new BoundedRows(
-        Subplans.joinGroups(context, rows, bounds, List.of()), bounds.root().listColumns());
+        Subplans.joinGroups(
+            context, rows, bounds.selectColumns(List.of(), Map.of(column, call)), List.of()),
+        column);
   }
 
-  /** Returns a broadcast of one row with the first two arguments of {@link RangeFunction}. */
+  /** Returns a broadcast of one row with the arguments of {@link RangeFunction#LOADER_NAME}. */
   private Subplan chooseBounds(
       ExchangePlanner exchanges, Subplan rows, long maximumRangeCount, double minimumWidth) {
     Expression key = createRangeKey(orders);
