@@ -37,3 +37,17 @@ a lock keeps the worker's other process from mapping it meanwhile. DuckDB's spil
 
 A fixed 25 s would cut off the upload of 25 GB under two minutes of notice. Uploads therefore continue while one finishes in every
 `--drain-timeout`, and each is reported with the next heartbeat, so the platform's SIGKILL loses only the rest.
+
+## Measurements
+
+A scan, a join and an aggregate of 80 million rows on 8 workers of one slot, once each on a loaded machine. Every result equalled DuckDB's.
+
+| Fault | Before: seconds, CPU seconds, extra attempts | After |
+|---|---|---|
+| None | 14.1, 99, 0 | 15.4, 108, 0 |
+| One worker replaced after SIGTERM in the middle of the job | 19.6, 136, 82 | 14.4, 102, 0 |
+| SIGTERM every 5 s | 23.6, 157, 132 | 15.0, 119, 3 |
+| Half of the workers, late in the last stage | 16.6, 118, 28 | 18.3, 119, 2 |
+
+The last row shows the price: with so little of the job left, uploading every unreleased stage cost as much as recomputing. Workers exited 1 to 4 s after the signal.
+Half of that input passed 2.0 GB of exchange data through two workers with disks of 200 MB, without a failed attempt.

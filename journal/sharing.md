@@ -63,3 +63,20 @@ attempt hung in its upload had a share of zero, and so got no duplicate. `Cluste
 
 My wrong guess was that presuming the order of starts is harmless, because errors correct themselves
 at the next report. An endless batch never reports.
+
+## More jobs than slots
+
+`bin/benchmark many-jobs` runs 1,000 jobs from 200 clients on 6 slots: 80% of one batch, 15% aggregates of many short batches, and 5% scans of 16 long ones.
+A share of 0.03 slots cannot be set through pending deliveries, so every job had one, and workers ran them in the order of arrival. That is a turn for each
+batch: the aggregates finished after the scans, and each worker held the fetched inputs of 100 jobs.
+
+Now at most two batches for each slot wait on a worker for such jobs, and the next turn goes to the job with the most credit: its share of the elapsed time,
+minus what it used. Start-time fair queuing was written first and dropped before a run. Its virtual time does not advance while new jobs of one batch keep
+arriving, so an older job would starve.
+
+| One run each, on a machine with a load of 33 and of 56 | Slots busy | Small jobs, p50 and p99 | Aggregates | Scans |
+|---|---|---|---|---|
+| A turn for each batch | 93% | 7.9 and 21.5 s | 156 and 192 s | 98 and 116 s |
+| By credit | 90% | 8.8 and 13.9 s | 109 and 138 s | 194 and 217 s |
+
+Most of a small job's time was planning, in 32 threads that competed with the workers for the cores. The coordinator used 0.3 CPU seconds for each job; the scheduler was not among its hot methods.

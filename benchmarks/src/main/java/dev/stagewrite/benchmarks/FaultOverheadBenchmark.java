@@ -44,7 +44,7 @@ import picocli.CommandLine.Option;
 public final class FaultOverheadBenchmark implements Callable<Integer> {
   private static final String SQL = "SELECT id FROM events WHERE sha256(md5(id::VARCHAR)) < '01'";
   private static final String EXCHANGE_SQL =
-      "SELECT id FROM (SELECT min(id) AS id, max(md5(id::VARCHAR)) AS digest FROM events GROUP BY hash(id) >> 24) WHERE sha256(digest) < '01'";
+      "SELECT id FROM (SELECT min(id) AS id, max(md5(id::VARCHAR)) AS digest FROM events GROUP BY amount) WHERE sha256(digest) < '01'";
   private static final int STORE_COUNT = 3;
 
   /** What happens during a run. */
@@ -108,7 +108,12 @@ public final class FaultOverheadBenchmark implements Callable<Integer> {
   public Integer call() throws IOException, SQLException {
     try (SyntheticCluster cluster =
         new SyntheticCluster(new ClusterSize(STORE_COUNT, 2, workerCount, 1))) {
-      cluster.generateInput(batchCount, rowsPerBatch);
+      if (hasExchange) {
+        // Compressible files would be so small that the job would have one batch.
+        cluster.generateInput(batchCount, rowsPerBatch, "(hash(range) >> 24)::BIGINT");
+      } else {
+        cluster.generateInput(batchCount, rowsPerBatch);
+      }
       for (int runIndex = 0; runIndex < warmUpRunCount; runIndex++) {
         timeJob(cluster, Fault.NONE);
       }

@@ -93,6 +93,12 @@ public final class SyntheticCluster implements AutoCloseable {
 
   /** Writes the input {@code events}, with the columns {@code id} and {@code amount}. */
   public void generateInput(int inputFileCount, int rowsPerFile) throws SQLException {
+    generateInput(inputFileCount, rowsPerFile, "range % 97");
+  }
+
+  /** Writes the same input with {@code amountSql}, an expression of the id {@code range}. */
+  public void generateInput(int inputFileCount, int rowsPerFile, String amountSql)
+      throws SQLException {
     fileCount = inputFileCount;
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
@@ -100,7 +106,8 @@ public final class SyntheticCluster implements AutoCloseable {
         statement.execute(
             String.format(
                 Locale.ROOT,
-                "COPY (SELECT range AS id, range %% 97 AS amount FROM range(%d, %d)) TO %s (COMPRESSION zstd, PARQUET_VERSION v2)",
+                "COPY (SELECT range AS id, %s AS amount FROM range(%d, %d)) TO %s (COMPRESSION zstd, PARQUET_VERSION v2)",
+                amountSql,
                 (long) index * rowsPerFile,
                 (index + 1L) * rowsPerFile,
                 Sql.quoteLiteral(getLocalFile(index))));
