@@ -132,7 +132,11 @@ class BatchMemoryTest {
 
     new Committer(job).commitJob();
     fixture.assertExpectedRows();
-    assertThat(fullDiskCount).hasValue(1);
+    assertThat(fullDiskCount)
+        .as(
+            "engines beside exchange data, which needs 16 GiB free; freeBytes=%d",
+            directory.toFile().getUsableSpace())
+        .hasValue(1);
     assertThat(disk.hasReservedSpace()).isTrue();
   }
 

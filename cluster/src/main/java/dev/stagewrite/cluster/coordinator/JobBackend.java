@@ -43,9 +43,8 @@ interface JobBackend extends AutoCloseable {
 
     String describeStage(int stageIndex);
 
-    /** Returns zeros if the producer estimates no sizes. */
     default ProgressEstimator.PlannedSizes getPlannedSizes(int stageIndex) {
-      return new ProgressEstimator.PlannedSizes(0, 0);
+      return ProgressEstimator.PlannedSizes.UNKNOWN;
     }
 
     /** Names the files or exchange partitions of a batch. It may read the plan. */

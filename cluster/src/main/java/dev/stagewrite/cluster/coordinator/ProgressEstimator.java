@@ -11,8 +11,14 @@ import java.util.Objects;
  * corrects them by what the stage and its dependencies have measured so far.
  */
 final class ProgressEstimator {
-  /** The planner's estimates of the stored sizes that a stage reads and writes. */
-  record PlannedSizes(long inputBytes, long outputBytes) {}
+  /**
+   * The planner's estimates of the stored sizes that a stage reads and writes.
+   *
+   * @param isOptional whether it usually gets no batches, so that it counts only once it has some
+   */
+  record PlannedSizes(long inputBytes, long outputBytes, boolean isOptional) {
+    static final PlannedSizes UNKNOWN = new PlannedSizes(0, 0, true);
+  }
 
   private ProgressEstimator() {}
 
@@ -49,10 +55,15 @@ final class ProgressEstimator {
               ? (double) sizes.outputBytes() / (double) sizes.inputBytes()
               : (double) plan.outputBytes() / (double) Math.max(1, plan.inputBytes());
       // The dependent of a stage without batches reads that stage's input.
-      outputErrorBytes[stage.stageIndex()] =
-          (batchCount == 0 ? estimatedBytes : expectedBytes * outputRatio)
-              - (double) plan.outputBytes();
-      results.add(stage.withInputBytes(Math.round(expectedBytes), Math.round(stagedBytes)));
+      if (!plan.equals(PlannedSizes.UNKNOWN)) {
+        outputErrorBytes[stage.stageIndex()] =
+            (batchCount == 0 ? estimatedBytes : expectedBytes * outputRatio)
+                - (double) plan.outputBytes();
+      }
+      results.add(
+          plan.isOptional() && stage.batchCount() == null
+              ? stage
+              : stage.withInputBytes(Math.round(expectedBytes), Math.round(stagedBytes)));
     }
     return results;
   }

@@ -7,6 +7,7 @@ import dev.stagewrite.exchange.StageCopies;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.adaptive.StageResolver;
 import java.util.BitSet;
@@ -68,8 +69,12 @@ final class QueryStageGraph implements JobBackend.StageGraph {
   @Override
   public ProgressEstimator.PlannedSizes getPlannedSizes(int stageIndex) {
     StagePlan stage = plan.stages().get(stageIndex);
-    return new ProgressEstimator.PlannedSizes(
-        stage.estimatedInputBytes(), stage.estimatedOutputBytes());
+    return stage.servesHotKeys()
+        ? ProgressEstimator.PlannedSizes.UNKNOWN
+        : new ProgressEstimator.PlannedSizes(
+            stage.estimatedInputBytes(),
+            stage.estimatedOutputBytes(),
+            stage.kind() == StageKind.MERGE);
   }
 
   @Override

@@ -25,6 +25,10 @@ final class BatchTimings {
   private static final double STRAGGLER_FACTOR = 2;
   private static final double STRAGGLER_MARGIN_NANOS = 100e6;
   private static final double INITIAL_STRAGGLER_THRESHOLD_NANOS = 90e9;
+
+  /** Gives a larger batch as much time for each byte as one of 180 MB has in that threshold. */
+  private static final double INITIAL_NANOS_PER_BYTE = 500;
+
   private final RollingQuartiles costBytes = new RollingQuartiles(FIXED_COST_BYTES);
   private final RollingQuartiles computeNanosPerByte = new RollingQuartiles(1);
 
@@ -93,7 +97,8 @@ final class BatchTimings {
    */
   double getStragglerThresholdNanos(Delivery attempt) {
     if (attemptNanosPerByte.isEmpty()) {
-      return INITIAL_STRAGGLER_THRESHOLD_NANOS;
+      return Math.max(
+          INITIAL_STRAGGLER_THRESHOLD_NANOS, INITIAL_NANOS_PER_BYTE * getCostBytes(attempt));
     }
     double nanosPerByte =
         Math.max(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.scheduling.JobStatistics;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,9 +19,29 @@ class ProgressEstimatorTest {
                 0, "scan", List.of(), StageProgress.Status.RUNNING, batchCount, stagedCount),
             new StageProgress(1, "sum", List.of(0), StageProgress.Status.WAITING, null, 0)),
         List.of(
-            new ProgressEstimator.PlannedSizes(1000, 500),
-            new ProgressEstimator.PlannedSizes(500, 1)),
+            new ProgressEstimator.PlannedSizes(1000, 500, false),
+            new ProgressEstimator.PlannedSizes(500, 1, false)),
         List.of(measured, new JobStatistics.StageSizes(0, 0, 0)));
+  }
+
+  @Test
+  void countsNoUndecidedStageForMergesOrHotKeys() {
+    JobStatistics.StageSizes none = new JobStatistics.StageSizes(0, 0, 0);
+    List<StageProgress> stages =
+        ProgressEstimator.addSizes(
+            List.of(
+                new StageProgress(0, "scan", List.of(), StageProgress.Status.FINISHED, 1, 1),
+                new StageProgress(1, "merge", List.of(0), StageProgress.Status.WAITING, null, 0),
+                new StageProgress(2, "hot keys", List.of(1), StageProgress.Status.WAITING, null, 0),
+                new StageProgress(3, "sum", List.of(1, 2), StageProgress.Status.WAITING, null, 0)),
+            List.of(
+                new ProgressEstimator.PlannedSizes(1000, 500, false),
+                new ProgressEstimator.PlannedSizes(500, 500, true),
+                ProgressEstimator.PlannedSizes.UNKNOWN,
+                new ProgressEstimator.PlannedSizes(500, 1, false)),
+            List.of(new JobStatistics.StageSizes(1, 1000, 800), none, none, none));
+
+    assertThat(stages).map(StageProgress::expectedInputBytes).containsExactly(1000L, 0L, 0L, 800L);
   }
 
   @ParameterizedTest

@@ -2,9 +2,11 @@ package dev.stagewrite.cluster.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.cluster.messages.WorkerMessage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What the scheduler tells an autoscaler, and the client of a job that has no worker. */
+/** When the scheduler asks for more slots, or uses idle ones. */
 class CapacityTest extends SchedulerFixture {
   @Test
   void desiresSlotsThatFinishTheBacklogInAMinute() {
@@ -17,6 +19,27 @@ class CapacityTest extends SchedulerFixture {
 
     scheduler.removeJob(job, false);
     assertThat(scheduler.countDesiredSlots()).isZero();
+  }
+
+  @Test
+  void firstStragglerThresholdGrowsWithTheBatch() {
+    FakeWorker worker = new FakeWorker(1);
+    addJob(1);
+    worker.connection.receiveMessage(
+        new WorkerMessage(
+            EPOCH,
+            null,
+            List.of(new WorkerMessage.InputSize(worker.held.get(0).id(), 500_000_000)),
+            List.of(),
+            List.of(),
+            List.of(),
+            false));
+    FakeWorker idle = new FakeWorker(1);
+
+    advanceClock(240_000);
+    assertThat(idle.held).isEmpty();
+    advanceClock(20_000);
+    assertThat(idle.getIndexes()).containsExactly(0);
   }
 
   @Test
