@@ -19,6 +19,7 @@ import dev.stagewrite.exchange.ExchangeOutput;
 import dev.stagewrite.exchange.ExchangeWriter;
 import dev.stagewrite.exchange.HashedChunks;
 import dev.stagewrite.exchange.LocationHint;
+import dev.stagewrite.exchange.SegmentSink;
 import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.exchange.block.RowType;
 import dev.stagewrite.plan.ExchangeColumn;
@@ -41,13 +42,13 @@ final class ExchangeUpload implements BatchSink {
   private final BatchTask task;
   private final Attempt attempt;
   private final ExchangeSink sink;
-  private final ExchangeWriter writer;
+  private final SegmentSink writer;
   private final ReductionTracker reductions;
   private final boolean isUnreduced;
   private @Nullable ExchangeFile file;
   private @Nullable Location location;
 
-  ExchangeUpload(Job job, BatchTask task, ExchangeWriter writer, ReductionTracker reductions) {
+  ExchangeUpload(Job job, BatchTask task, SegmentSink writer, ReductionTracker reductions) {
     this.job = job;
     this.task = task;
     this.attempt = job.startAttempt(task.batchIndex());

@@ -33,7 +33,7 @@ record MergePolicy(ExchangeSizer sizer) {
   private static final double STORE_READ_COST = 16;
 
   /** More coarse partitions leave a producer's blocks few rows, and enlarge the index. */
-  private static final int MAXIMUM_COARSE_COUNT = 1200;
+  private static final int MAXIMUM_COARSE_COUNT = 1600;
 
   /**
    * A size estimate is taken to be too low by at most this factor, beyond which a merge corrects
@@ -41,8 +41,11 @@ record MergePolicy(ExchangeSizer sizer) {
    */
   private static final int ESTIMATE_ERROR_FACTOR = 8;
 
-  /** Lets adjacent partitions be combined into even batches. */
-  private static final int PARTITIONS_PER_READER = 4;
+  /**
+   * Lets adjacent partitions be combined into even batches. More enlarge the records that consumers
+   * read.
+   */
+  private static final int PARTITIONS_PER_READER = 2;
 
   /** The size of a partition that one pass can process near the CPU cache. */
   private static final long PASS_BYTES = 2_000_000;
