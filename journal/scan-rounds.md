@@ -36,3 +36,9 @@ Nightly scans of the events did not change, since their files already gave 37 ba
 
 The first change only lets exchanges from 200 MB use the second. More equal rounds alone do not reduce the expected cost of replays: each is shorter, but more likely.
 The price of the cut is 40 output files in place of 16. Stages of four or more rounds keep full files.
+
+## A probe side beside its build side
+
+A probe stage waited for its build side's size even if that was a whole input far above any broadcast. In TPC-H 10 at scale factor 4, one batch
+scanned `customer` for 616 of 1,500 ms while the other slots were idle. The planner now rules the broadcast out if half of an unfiltered input's
+estimate exceeds the limits. A filtered build side is still measured, because a rare value can make it a thousand times smaller than estimated.

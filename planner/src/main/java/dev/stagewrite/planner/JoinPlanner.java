@@ -13,6 +13,8 @@ import dev.stagewrite.sql.relation.ExpressionFactory;
 import dev.stagewrite.sql.relation.Join;
 import dev.stagewrite.sql.relation.JoinKey;
 import dev.stagewrite.sql.relation.JoinType;
+import dev.stagewrite.sql.relation.Project;
+import dev.stagewrite.sql.relation.Scan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -248,11 +250,13 @@ final class JoinPlanner {
             sides.canBroadcast() && !join.isAsOf(),
             !join.type().needsUnmatchedRows(sides.isProbeLeft())
                 && sides.isBuildSelective()
-                && sides.keys().stream().noneMatch(JoinKey::isNullSafe));
+                && sides.keys().stream().noneMatch(JoinKey::isNullSafe),
+            isBuildLarge(sides));
     Subplan joined = combineSides(sides.withInputs(probe, build));
     // A later operator that used this partitioning would prevent the broadcast.
     boolean expectsBroadcast =
         option.canBroadcast()
+            && !option.isBuildLarge()
             && build.estimateHashTableBytes() < (double) settings.sizing().broadcastLimitBytes();
     return new Subplan(
         joined.root(),
@@ -260,6 +264,28 @@ final class JoinPlanner {
         expectsBroadcast ? Map.of() : joined.origins(),
         joined.estimate(),
         List.of(option));
+  }
+
+  /** The estimate of an input's unfiltered rows is rarely too high by a factor of two. */
+  private boolean isBuildLarge(Sides sides) {
+    Subplan build = sides.build();
+    Estimate probe = sides.probe().estimate();
+    double probeBytes =
+        sides.probe().estimateOutputBytes()
+            * probe.unfilteredRowCount()
+            / Math.max(1, probe.rowCount());
+    double tableBytes = build.estimateHashTableBytes() / 2;
+    double decodedBytes = tableBytes - Estimate.HASH_ENTRY_BYTES * build.estimate().rowCount() / 2;
+    return build.sources().stream().allMatch(Source.InputScan.class::isInstance)
+        && build
+            .root()
+            .streamOperators()
+            .allMatch(operator -> operator instanceof Scan || operator instanceof Project)
+        && (tableBytes > (double) settings.sizing().broadcastLimitBytes()
+            || decodedBytes
+                > (double)
+                    JoinOption.limitBroadcastBytes(
+                        (long) probeBytes, settings.sizing().slotCount()));
   }
 
   /** Returns the probe side without the NULL keys that match nothing, if statistics show any. */

@@ -2,6 +2,7 @@ package dev.stagewrite.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
@@ -93,6 +94,18 @@ class PositionJoinTest {
   void doesNotNumberTheRowsOfAPrunedScan() {
     String sql = "SELECT payload, maximum FROM e JOIN early ON e.k = early.n";
     assertThat(joinsPositions(fixture.runAndCompare(createRequest(sql), 1))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s, false", "(FROM s WHERE note < '8'), true"})
+  void waitsOnlyForABuildSideOfUnknownSize(String buildSql, boolean expectsWait) {
+    Job job =
+        fixture.openJob(
+            createRequest(
+                    "SELECT n, note FROM (FROM e UNION ALL FROM e UNION ALL FROM e) LEFT JOIN %s USING (k)"
+                        .formatted(buildSql))
+                .withBroadcastLimitBytes(1000L));
+    assertThat(job.getPlan().stages().get(1).dependencies().contains(0)).isEqualTo(expectsWait);
   }
 
   @Test

@@ -31,15 +31,6 @@ import java.util.stream.Stream;
  */
 record AdaptiveJoin(
     int joinStage, int probeStage, int buildStage, JoinOption option, boolean canBroadcast) {
-  /** A hash table of this decoded size is built in a small part of any batch's time. */
-  private static final long NEGLIGIBLE_BROADCAST_BYTES = 1_000_000;
-
-  /**
-   * Exchanging one stored byte takes about as long as adding this many decoded bytes to a hash
-   * table.
-   */
-  private static final int EXCHANGE_COST_FACTOR = 2;
-
   /** Every worker fetches the whole build side to build the filter. */
   private static final long MAXIMUM_FILTER_SOURCE_BYTES = 512_000_000;
 
@@ -69,7 +60,7 @@ record AdaptiveJoin(
                     probeStage,
                     getProducer(join, option.buildView()),
                     option,
-                    canInline && option.canBroadcast()))
+                    canInline && option.canBroadcast() && !option.isBuildLarge()))
         .filter(
             found ->
                 found.buildStage < probeStage
@@ -114,11 +105,8 @@ record AdaptiveJoin(
         && build.decodedBytes() + Estimate.HASH_ENTRY_BYTES * build.rowCount()
             <= plan.sizing().broadcastLimitBytes()
         && build.decodedBytes()
-            <= Math.max(
-                NEGLIGIBLE_BROADCAST_BYTES,
-                EXCHANGE_COST_FACTOR
-                    * probeBytes
-                    / Math.max(batchCount, plan.sizing().slotCount()));
+            <= JoinOption.limitBroadcastBytes(
+                probeBytes, Math.max(batchCount, plan.sizing().slotCount()));
   }
 
   /**
@@ -132,7 +120,8 @@ record AdaptiveJoin(
             <= Math.min(
                 MAXIMUM_FILTER_SOURCE_BYTES,
                 Math.max(
-                    NEGLIGIBLE_BROADCAST_BYTES, probeBytes / Math.max(1, settings.slotCount())));
+                    JoinOption.NEGLIGIBLE_BROADCAST_BYTES,
+                    probeBytes / Math.max(1, settings.slotCount())));
   }
 
   /**
