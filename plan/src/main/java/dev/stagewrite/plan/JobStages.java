@@ -53,7 +53,7 @@ public final class JobStages {
                   job.getStageLayout(index).getStageRecord());
           List<BatchDescription> batches = List.copyOf(decision.listExchangeBatches());
           StageChecker.checkStage(index, decision.plan(), plan.stages()::get, batches);
-          // The batches of a correction that read files may share the partitions of their keys.
+          // In a plan of format version 2, the batches of a rewrite may share partitions.
           if (batches.stream().allMatch(batch -> batch.splits().isEmpty())) {
             BatchTiling.checkStoredExchanges(decision.plan(), batches);
           }

@@ -112,6 +112,18 @@ class RowStatementTest {
   }
 
   @Test
+  void refusesRequestWithModeThatOnlyPlanningAssigns() {
+    ChangedTable table = createTable(request -> request);
+
+    for (WriteMode mode : List.of(WriteMode.UPDATE, WriteMode.REFRESH)) {
+      assertFailure(
+          () -> fixture.openJob(table.createRequest("FROM s").withMode(mode)),
+          ErrorCode.INVALID_INPUT,
+          "cannot have mode");
+    }
+  }
+
+  @Test
   void assignmentIsExact() {
     ChangedTable table = createTable(request -> request);
 

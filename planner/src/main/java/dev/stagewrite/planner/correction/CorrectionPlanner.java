@@ -76,6 +76,12 @@ public record CorrectionPlanner(
           "A job that replaces single rows decides its batches while it runs, so it needs --adaptive");
     }
     WriteMode mode = request.mode();
+    if (mode == WriteMode.UPDATE || mode == WriteMode.REFRESH) {
+      throw StagewriteException.ofInvalidInput(
+          "A request cannot have mode=%s; use %s",
+          mode.getOptionValue(),
+          mode == WriteMode.UPDATE ? "an UPDATE statement" : "--incremental");
+    }
     if (mode == WriteMode.UPSERT) {
       return RowChangePlanner.defineJob(
           table,
