@@ -151,11 +151,19 @@ public final class QueryPlanner {
           QueryRequest bound = binding.request();
           viewNames.addAll(bound.inputs().keySet());
           // Views can make the text much longer.
-          return binding
-              .completion()
-              .apply(
-                  DeepQueries.runTask(
-                      bound.sql(), () -> planBinding(request, binding, session, locator, engine)));
+          JobDefinition job =
+              binding
+                  .completion()
+                  .apply(
+                      DeepQueries.runTask(
+                          bound.sql(),
+                          () -> planBinding(request, binding, session, locator, engine)));
+          // An ALTER is planned without its table. A check that reads inputs is bound when it runs.
+          if (job.definition().replacedDefinition() != null && bound.inputs().isEmpty()) {
+            CheckBinder.bindChecks(
+                bound, session, head, job.definition().parseSpec().schema(), Map.of());
+          }
+          return job;
         });
   }
 

@@ -3,18 +3,30 @@ package dev.stagewrite.cluster.statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.cluster.api.InspectionJobs;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.planner.PlanningEngineCache;
+import dev.stagewrite.planner.QueryPlanner;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.statement.SqlRequest;
+import dev.stagewrite.query.statement.StatementPlan;
+import dev.stagewrite.query.statement.StatementPlanner;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -152,6 +164,55 @@ class TableNameTest extends StatementTestBase {
     assertThat(refresh.get().rowCount()).isZero();
     runSql("CREATE OR REPLACE VIEW i.v AS FROM i.source WHERE id > 1");
     assertThatThrownBy(refresh::get).hasMessageContaining("must be recomputed in full");
+  }
+
+  @Test
+  void largeQueryGivesTheSameRowsAsAJob() {
+    InspectionJobs jobs = new InspectionJobs(cluster, 0, progress -> {});
+    SqlRequest script =
+        SqlRequest.of(
+            "large",
+            "SELECT id, to_days(id::INTEGER) FROM a.lines JOIN a.total USING (id) UNION ALL SELECT id, NULL FROM a.lines AT (VERSION => 1) ORDER BY id");
+    try (PlanningEngineCache engines = new PlanningEngineCache()) {
+      QueryRequest query =
+          ((StatementPlan.RunQuery) StatementPlanner.planStatement(environment, engines, script))
+              .request();
+
+      QueryResult result =
+          jobs.runJob(query, () -> new TableQuery(environment).readStagedRows(query));
+
+      assertThat(formatRows(StatementResult.ofRows(result))).isEqualTo("[[1, null], [2, 2 days]]");
+      assertThat(result).isEqualTo(runScript(script).result());
+    }
+  }
+
+  @Test
+  void queryOfInputsNeedsNoAccessToTheWarehouse() {
+    Environment restricted =
+        environment
+            .withWarehouse(Location.parse("s3://unreachable"))
+            .withStore(
+                new InterceptingObjectStore() {
+                  @Override
+                  protected <T> T intercept(
+                      Operation operation, Location location, Function<ObjectStore, T> request) {
+                    assertThat(location.isLocal()).as(location.uri()).isTrue();
+                    return request.apply(environment.store());
+                  }
+                });
+    String sql =
+        "WITH c AS (FROM main.lines) SELECT unlist([id]) AS id, row_number() OVER (ORDER BY id) AS n, (now()::VARCHAR).upper() AS text FROM c, range(2)";
+
+    assertThat(
+            new QueryPlanner(restricted)
+                .explainQuery(
+                    QueryRequest.of(
+                        "job",
+                        getTable("q/t").getLocation(),
+                        sql,
+                        Map.of("lines", List.of(getTable("a/lines").getLocation()))))
+                .schema())
+        .hasSize(3);
   }
 
   @Test

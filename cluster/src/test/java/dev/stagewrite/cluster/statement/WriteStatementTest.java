@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
+import dev.stagewrite.cluster.coordinator.InProcessCluster;
+import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.planner.PlanningEngineCache;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -19,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -179,6 +187,59 @@ class WriteStatementTest extends StatementTestBase {
     } else {
       cluster.runJob(JobSubmission.of(request), progress -> {});
       assertThat(selectRows("FROM " + namespace + ".t ORDER BY 1")).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  void storedCheckRefusesRowsAndAChangeThatBreaksIt() {
+    runSql(
+        "CREATE TABLE c.lines (id INTEGER) WITH ('stagewrite.check.positive' = 'FROM t WHERE id < 0')");
+
+    assertThatThrownBy(() -> runSql("INSERT INTO c.lines VALUES (-1)"))
+        .hasMessageContaining("its check returned 1 row");
+    assertRefused(
+        "ALTER TABLE c.lines RENAME id TO k", "Cannot run the check 'FROM t WHERE id < 0'");
+    assertThat(
+            selectRows(
+                "ALTER TABLE c.lines RESET ('stagewrite.check.positive'); ALTER TABLE c.lines RENAME id TO k; SELECT count(k) FROM c.lines"))
+        .isEqualTo("[[0]]");
+  }
+
+  @Test
+  void writesAndAltersATableOfACatalog() throws Exception {
+    String script =
+        """
+        CREATE TABLE lake.billing.t (id INTEGER NOT NULL, note VARCHAR, old DATE) PARTITIONED BY (note);
+        INSERT INTO lake.billing.t (id, note) VALUES (1, 'a'), (2, 'b');
+        ALTER TABLE lake.billing.t RENAME note TO memo;
+        ALTER TABLE lake.billing.t DROP old;
+        ALTER TABLE lake.billing.t ALTER id TYPE BIGINT;
+        ALTER TABLE lake.billing.t SET PARTITIONED BY (bucket(2, id));
+        ALTER TABLE lake.billing.t SET SORTED BY (memo);
+        COMMENT ON COLUMN lake.billing.t.id IS 'The key';
+        UPDATE lake.billing.t SET memo = 'c' WHERE id = 2;
+        FROM lake.billing.t UNION ALL SELECT id, note FROM lake.billing.t AT (VERSION => 2) ORDER BY ALL
+        """;
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory.resolve("lake")));
+        InProcessCluster other =
+            new InProcessCluster(
+                Environment.fromVariables(Map.of())
+                    .withCatalogs(Catalogs.of(catalog.getProperties())),
+                WorkerSettings.of("catalog", 1, directory.resolve("scratch")))) {
+      StatementResult result =
+          other
+              .getStatements()
+              .runScript(SqlSubmission.of(SqlRequest.of("catalog", script)), state -> {});
+
+      assertThat(formatRows(result)).isEqualTo("[[1, a], [1, a], [2, b], [2, c]]");
+      org.apache.iceberg.Table table =
+          catalog.backend.loadTable(TableIdentifier.of("billing", "t"));
+      assertThat(table.schema().asStruct())
+          .hasToString("struct<1: id: required long (The key), 2: memo: optional string>");
+      assertThat(table.spec().fields())
+          .singleElement()
+          .hasToString("1001: id_bucket: bucket[2](1)");
+      assertThat(table.sortOrder().isSorted()).isTrue();
     }
   }
 

@@ -24,7 +24,9 @@ public final class FunctionCatalog {
 
   /** Returns whether DuckDB has a function or macro {@code name}, ignoring case. */
   public static boolean isBuiltIn(Engine engine, String name) {
-    String sql = "SELECT lower(function_name) FROM duckdb_functions() WHERE internal";
+    // The binder itself implements unlist.
+    String sql =
+        "SELECT lower(function_name) FROM duckdb_functions() WHERE internal UNION SELECT 'unlist'";
     return BUILT_IN_NAMES
         .updateAndGet(
             names ->
