@@ -185,6 +185,22 @@ public record StagePlan(
         hotKeys);
   }
 
+  /** Returns the same stage with another description. */
+  public StagePlan withDescription(String otherDescription) {
+    return new StagePlan(
+        kind,
+        sql,
+        otherDescription,
+        sources,
+        sink,
+        estimatedInputBytes,
+        estimatedOutputBytes,
+        reproducibility,
+        isOrderSensitive,
+        hints,
+        hotKeys);
+  }
+
   /** Returns the same stage with other sources. */
   public StagePlan withSources(List<StageSource> otherSources) {
     return new StagePlan(

@@ -11,11 +11,11 @@ import dev.stagewrite.engine.EngineVersion;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.InputReport;
+import dev.stagewrite.plan.PlanDefects;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.StageHints;
-import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.adaptive.StageGraph;
@@ -32,7 +32,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,25 +82,33 @@ final class RefreshJobs {
     RefreshSources sources =
         new RefreshSources(
             table.getEnvironment(), plan.derivedScans(), sideQueries, run.context().inputs());
-    StageGraph stages = defineStages(planGraph(plan.addedRows(), sources), sources);
-    // The stage graph has inserted merge stages.
-    int[] indexes =
-        IntStream.range(0, stages.stages().size())
-            .filter(index -> stages.plan().stages().get(index).kind() != StageKind.MERGE)
-            .toArray();
+    PlannedGraph graph = planGraph(plan.addedRows(), sources);
+    StageGraph stages = defineStages(graph, sources);
+    ToIntFunction<SharedQuery> findStage =
+        query -> findStage(stages.plan(), graph.stages().get(sources.getStageIndex(query)));
     RowSelector selector =
         new RowSelector.StageKeys(
-            indexes[sources.getStageIndex(plan.keys())],
+            findStage.applyAsInt(plan.keys()),
             plan.keys().definition().listColumns(),
             List.of(keyColumn),
             baseFilter
-                .map(
-                    filter ->
-                        filter.toJoinFilter(indexes[sources.getStageIndex(filter.getRanges())]))
+                .map(filter -> filter.toJoinFilter(findStage.applyAsInt(filter.getRanges())))
                 .stream()
                 .toList());
     return RowChangePlanner.defineJob(
         table, Optional.of(head), WriteMode.REFRESH, replaceStages(full, stages), selector);
+  }
+
+  /** Returns the index of {@code planned} in {@code plan}, into which stages have been inserted. */
+  private static int findStage(QueryPlan plan, StagePlan planned) {
+    int[] indexes =
+        IntStream.range(0, plan.stages().size())
+            .filter(index -> plan.stages().get(index).sql().equals(planned.sql()))
+            .filter(index -> Objects.equals(plan.stages().get(index).hotKeys(), planned.hotKeys()))
+            .toArray();
+    PlanDefects.requireValid(
+        indexes.length == 1, "refresh", "has the stage of its keys " + indexes.length + " times");
+    return indexes[0];
   }
 
   /** Returns an overwrite that computes its rows from partial aggregates, and stores those. */

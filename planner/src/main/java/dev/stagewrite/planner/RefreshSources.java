@@ -10,6 +10,7 @@ import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.ValueRange;
+import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.JoinFilter;
 import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StagePlan;
@@ -20,6 +21,7 @@ import dev.stagewrite.planner.refresh.DerivedScan;
 import dev.stagewrite.planner.refresh.RangeFilter;
 import dev.stagewrite.planner.source.FileBucket;
 import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.sql.relation.OpaqueQuery;
 import dev.stagewrite.sql.relation.SharedQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +33,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -38,6 +42,8 @@ import java.util.stream.Collectors;
  * range filters to the planned stages.
  */
 final class RefreshSources {
+  private static final Pattern DERIVED_NAME_PATTERN = Pattern.compile("_derived[0-9]+");
+
   private final Map<String, DerivedScan> derivedScans;
   private final List<SharedQuery> lastQueries;
   private final Map<String, PlanningInput> inputs;
@@ -181,7 +187,30 @@ final class RefreshSources {
       }
     }
     sources.addAll(rangeSources);
-    return stage.withSources(restoreNames(sources));
+    return describeStage(stage.withSources(restoreNames(sources)));
+  }
+
+  /** Names the inputs as the user knows them, and the stages that only serve a range filter. */
+  private StagePlan describeStage(StagePlan stage) {
+    boolean isRangeStage =
+        stage.sink() instanceof ExchangeSink sink
+            && listSideQueries().stream()
+                .map(SharedQuery::definition)
+                .anyMatch(
+                    side ->
+                        side instanceof OpaqueQuery
+                            && side.listColumns().contains(sink.columns().get(0).name()));
+    return stage.withDescription(
+        isRangeStage
+            ? "cover the keys by ranges, with which scans skip row groups"
+            : DERIVED_NAME_PATTERN
+                .matcher(stage.description())
+                .replaceAll(
+                    match ->
+                        Matcher.quoteReplacement(
+                            Optional.ofNullable(derivedScans.get(match.group()))
+                                .map(DerivedScan::describeRows)
+                                .orElse(match.group()))));
   }
 
   private List<StageSource> restoreNames(List<StageSource> sources) {

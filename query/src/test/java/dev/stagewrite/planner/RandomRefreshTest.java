@@ -1,10 +1,13 @@
 package dev.stagewrite.planner;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.planner.request.QueryRequest;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -16,7 +19,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -26,12 +31,13 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomRefreshTest extends RefreshTestBase {
   private static final int NIGHT_COUNT = 4;
+  private static final String SEEDS_PROPERTY = "stagewrite.refresh.seeds";
 
   private final Map<String, Map<Location, List<String>>> tables = new TreeMap<>();
   private Random random = new Random(0);
 
   static LongStream listSeeds() {
-    String[] limits = System.getProperty("stagewrite.refresh.seeds", "0..4").split("\\.\\.", -1);
+    String[] limits = System.getProperty(SEEDS_PROPERTY, "0..2").split("\\.\\.", -1);
     return LongStream.range(Long.parseLong(limits[0]), Long.parseLong(limits[1]));
   }
 
@@ -39,7 +45,39 @@ class RandomRefreshTest extends RefreshTestBase {
   @MethodSource("listSeeds")
   void refreshEqualsFullRun(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
-    String sql = new RefreshQueryGenerator(random).generateQuery();
+    compareNights(new RefreshQueryGenerator(random).generateQuery(), seed);
+  }
+
+  /**
+   * Each case has a query that needs one rule, and a seed whose changes expose the lack of that
+   * rule.
+   */
+  static Stream<Arguments> listRuleCases() throws IOException {
+    String text;
+    try (InputStream stream =
+        requireNonNull(RandomRefreshTest.class.getResourceAsStream("refresh_rules.txt"))) {
+      text = new String(stream.readAllBytes(), UTF_8);
+    }
+    return text.lines()
+        .map(line -> line.split(" \\| ", 3))
+        .filter(fields -> fields[0].matches(System.getProperty("stagewrite.refresh.rule", ".*")))
+        .flatMap(
+            fields ->
+                (System.getProperty(SEEDS_PROPERTY) == null
+                        ? LongStream.of(Long.parseLong(fields[1]))
+                        : listSeeds())
+                    .mapToObj(seed -> Arguments.of(Named.of(fields[0], fields[2]), seed)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRuleCases")
+  void ruleKeepsRefreshEqualToFullRun(String sql, long seed) {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    compareNights(sql, seed);
+  }
+
+  private void compareNights(String sql, long seed) {
+
     fixture.executeSql("PRAGMA disable_optimizer");
     for (String name : RefreshQueryGenerator.TABLE_NAMES) {
       tables.put(name, new LinkedHashMap<>());
@@ -63,6 +101,7 @@ class RandomRefreshTest extends RefreshTestBase {
               .withBroadcastLimitBytes(seed % 3 == 0 ? Long.valueOf(0) : null)
               .withBatchSizeBytes(seed % 4 == 1 ? null : Long.valueOf(0));
       RefreshReport report = refreshAndCompare(request);
+
       if (Boolean.getBoolean("stagewrite.refresh.verbose")) {
         System.out.println(
             "seed=" + seed + " night=" + night + " " + report + (night == 0 ? sql : ""));

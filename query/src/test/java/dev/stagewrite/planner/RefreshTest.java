@@ -6,10 +6,12 @@ import static dev.stagewrite.core.job.RefreshReport.Method.UNCHANGED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.WriteMode;
@@ -19,18 +21,24 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.engine.Sql;
+import dev.stagewrite.executor.BatchRunner;
+import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.parquet.ParquetFooter;
 import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.inspect.CheckRunner;
+import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.inspect.TableVerifier;
 import dev.stagewrite.query.inspect.VerificationReport;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.TableMetadata;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -281,6 +289,34 @@ class RefreshTest extends RefreshTestBase {
           .isEqualTo(VerificationReport.RerunOutcome.EQUAL);
       assertThat(report.rerun().rowCount()).isEqualTo(9);
     }
+  }
+
+  @Test
+  void checksSeeTheWholeVersionAndAllInputRows() {
+    appendDays(0, 2);
+    runRequest(TOTALS);
+    appendDays(2, 3);
+    Function<String, ThrowingCallable> commitWithCheck =
+        check -> {
+          Job job =
+              openRequest(
+                  TOTALS.withIncremental(IncrementalMode.REQUIRED).withChecks(List.of(check)));
+          try (BatchRunner runner = new BatchRunner(job, directory)) {
+            IntStream.range(0, job.getPlan().stages().size())
+                .forEach(
+                    index -> JobRunner.runBatches(runner, JobRunner.resolveBatches(job, index)));
+          }
+          Committer committer = new Committer(job);
+          CheckRunner.enableChecks(job, committer, new TableQuery(fixture.getEnvironment()), null);
+          return committer::commitJob;
+        };
+
+    assertThatThrownBy(commitWithCheck.apply("FROM t WHERE shipment = 0"))
+        .hasMessageContaining("its check returned 1 row");
+    assertThatCode(
+            commitWithCheck.apply(
+                "SELECT shipment FROM events EXCEPT SELECT shipment FROM t UNION ALL SELECT count(*) FROM events HAVING count(*) <> 30"))
+        .doesNotThrowAnyException();
   }
 
   @Test

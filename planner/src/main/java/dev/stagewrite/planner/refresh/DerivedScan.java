@@ -16,4 +16,9 @@ public record DerivedScan(
   public String getStoredName() {
     return files == null ? inputName : files.name();
   }
+
+  /** Returns the scanned rows in words for the user. */
+  public String describeRows() {
+    return getStoredName() + (filter == null ? "" : " (affected keys)");
+  }
 }

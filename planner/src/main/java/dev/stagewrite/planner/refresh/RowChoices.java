@@ -54,9 +54,7 @@ final class RowChoices {
   /** Returns whether {@code operator} itself makes a choice. */
   static boolean makesChoice(Operator operator) {
     if (operator instanceof Join join) {
-      return join.isAsOf()
-          && !(join.right() instanceof Distinct rows
-              && listRightKeys(join).containsAll(rows.keys()));
+      return join.isAsOf() && !isDeterminedBy(join.right(), listRightKeys(join));
     } else if (Operators.findGroupKeys(operator).isEmpty()
         || hasAtMostOneRow(Operators.getInput(operator))) {
       return false;
@@ -66,6 +64,17 @@ final class RowChoices {
       return window.calls().values().stream().anyMatch(call -> makesChoice(window, call));
     }
     return !operator.listKeyColumns().containsAll(operator.listColumns());
+  }
+
+  /** Returns whether the rows of {@code operator} that have equal {@code keys} are equal. */
+  private static boolean isDeterminedBy(Operator operator, List<String> keys) {
+    if (operator instanceof Project project
+        && project.items().isEmpty()
+        && !keys.containsAll(project.listColumns())) {
+      return isDeterminedBy(project.input(), keys);
+    }
+    return keys.containsAll(
+        operator instanceof Distinct distinct ? distinct.keys() : operator.listColumns());
   }
 
   private static boolean isDetermined(String aggregateName) {
