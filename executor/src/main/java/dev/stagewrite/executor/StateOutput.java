@@ -28,9 +28,6 @@ import org.slf4j.LoggerFactory;
 final class StateOutput implements BatchSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateOutput.class);
 
-  /** Twice what the planner expects at most. The next planner holds the file in memory. */
-  private static final long LIMIT_BYTES = 128_000_000;
-
   private final Job job;
   private final Attempt attempt;
   private final StagePlan stage;
@@ -46,7 +43,8 @@ final class StateOutput implements BatchSink {
   @Override
   public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
     Schema schema = SchemaParser.fromJson(((StateSink) stage.sink()).schemaJson());
-    FileOptions options = FileOptions.of(PartitionSpec.builderFor(schema).build(), LIMIT_BYTES);
+    FileOptions options =
+        FileOptions.of(PartitionSpec.builderFor(schema).build(), StateSink.LIMIT_BYTES);
     ChunkSource rows = query.prepareQuery(stage.sql());
     try (ResultWriter writer =
         new ResultWriter(
@@ -57,7 +55,7 @@ final class StateOutput implements BatchSink {
       if (e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
       }
-      LOGGER.info("Job '{}' stores no partial aggregates: {}", job.getId(), e.getMessage());
+      LOGGER.info("Job '{}' stores no rows for later refreshes: {}", job.getId(), e.getMessage());
       file = null;
     }
   }

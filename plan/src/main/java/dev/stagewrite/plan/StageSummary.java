@@ -52,7 +52,7 @@ public record StageSummary(
                 ? "removed rows"
                 : stage.sink() instanceof PositionSink
                     ? "positions"
-                    : stage.sink() instanceof StateSink ? "partial aggregates" : "table";
+                    : stage.sink() instanceof StateSink ? "refresh state" : "table";
     return new StageSummary(
         index,
         stage.description(),

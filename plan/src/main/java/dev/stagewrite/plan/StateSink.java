@@ -9,16 +9,21 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.input.InputFile;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * Partial aggregates for the next refresh, which the stage's only batch stores with the job's plan
- * as one Parquet file. They follow from the pinned inputs, so the file of any attempt will do.
+ * Rows for later refreshes: partial aggregates, or the keys that the job replaces. The stage's only
+ * batch stores them with the job's plan as one Parquet file. They are a cache, so the stage may
+ * have no batch.
  *
  * @param schemaJson the Iceberg schema of the file
  */
 public record StateSink(String schemaJson) implements StageSink {
+  /** Larger rows are not stored, because the next planner holds the file in memory. */
+  public static final long LIMIT_BYTES = 128_000_000;
+
   private static final String RECORD_NAME = "state";
   private static final RecordFormat<StoredState> FORMAT =
       RecordFormat.of(RECORD_NAME, StoredState.class);
@@ -33,6 +38,11 @@ public record StateSink(String schemaJson) implements StageSink {
   /** The file of a job, whose {@code content} has been verified. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record StateFile(Location location, byte[] content) {
+    /** Returns the file as a part of an input. */
+    public InputFile toInputFile() {
+      return new InputFile(location, content.length, null);
+    }
+
     /** Returns the attachments with which another job has the same file. */
     public Map<String, Payload> toAttachments() {
       StoredState state = new StoredState(Digests.computeSha256(content));

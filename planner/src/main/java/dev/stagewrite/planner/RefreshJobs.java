@@ -3,6 +3,7 @@ package dev.stagewrite.planner;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.RefreshReport;
+import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Table;
@@ -21,6 +22,7 @@ import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.adaptive.StageGraph;
 import dev.stagewrite.planner.correction.RowChangePlanner;
 import dev.stagewrite.planner.correction.RowSelector;
+import dev.stagewrite.planner.refresh.ChangedKeys;
 import dev.stagewrite.planner.refresh.FullRunException;
 import dev.stagewrite.planner.refresh.RangeFilter;
 import dev.stagewrite.planner.refresh.RefreshPlan;
@@ -38,6 +40,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 
 /**
@@ -82,7 +85,13 @@ final class RefreshJobs {
     RefreshSources sources =
         new RefreshSources(
             table.getEnvironment(), plan.derivedScans(), sideQueries, run.context().inputs());
-    PlannedGraph graph = planGraph(plan.addedRows(), sources);
+    PlannedGraph graph =
+        addStateStage(
+            planGraph(plan.addedRows(), sources),
+            sources,
+            plan.keys(),
+            ChangedKeys.createSchema(head.metadata().schema(), keyColumn),
+            "store the affected keys for tables that read this one");
     StageGraph stages = defineStages(graph, sources);
     ToIntFunction<SharedQuery> findStage =
         query -> findStage(stages.plan(), graph.stages().get(sources.getStageIndex(query)));
@@ -120,32 +129,43 @@ final class RefreshJobs {
             List.of(plan.state()),
             run.context().inputs());
     PlannedGraph graph = planGraph(plan.result(), sources);
-    int stateStage = sources.getStageIndex(plan.state());
+    return replaceStages(
+        full,
+        defineStages(
+            addStateStage(
+                graph,
+                sources,
+                plan.state(),
+                plan.schema(),
+                "store the partial aggregates for the next refresh"),
+            sources));
+  }
+
+  private static PlannedGraph addStateStage(
+      PlannedGraph graph,
+      RefreshSources sources,
+      SharedQuery state,
+      Schema schema,
+      String description) {
+    int stateStage = sources.getStageIndex(state);
     long sizeBytes = graph.stages().get(stateStage).estimatedOutputBytes();
-    List<String> columns = plan.state().definition().listColumns();
+    List<String> columns = state.definition().listColumns();
     StagePlan writer =
         new StagePlan(
             IntStream.range(0, columns.size())
-                .mapToObj(
-                    index ->
-                        columns.get(index) + " AS " + plan.schema().columns().get(index).name())
-                .collect(Collectors.joining(", ", "SELECT ", " FROM " + plan.state().name())),
-            "store the partial aggregates for the next refresh",
-            List.of(new ExchangeSource(plan.state().name(), stateStage, ReadMode.WHOLE)),
-            new StateSink(SchemaParser.toJson(plan.schema())),
+                .mapToObj(index -> columns.get(index) + " AS " + schema.columns().get(index).name())
+                .collect(Collectors.joining(", ", "SELECT ", " FROM " + state.name())),
+            description,
+            List.of(new ExchangeSource(state.name(), stateStage, ReadMode.WHOLE)),
+            new StateSink(SchemaParser.toJson(schema)),
             sizeBytes,
             sizeBytes,
             Reproducibility.NONE,
             false,
             StageHints.NONE);
-    return replaceStages(
-        full,
-        defineStages(
-            new PlannedGraph(
-                Stream.concat(graph.stages().stream(), Stream.of(writer)).toList(),
-                Stream.concat(graph.batches().stream(), Stream.of(List.<BatchDescription>of()))
-                    .toList()),
-            sources));
+    return new PlannedGraph(
+        Stream.concat(graph.stages().stream(), Stream.of(writer)).toList(),
+        Stream.concat(graph.batches().stream(), Stream.of(List.<BatchDescription>of())).toList());
   }
 
   private PlannedGraph planGraph(Relation relation, RefreshSources sources) {
@@ -191,7 +211,13 @@ final class RefreshJobs {
             fullPlan.checks(),
             fullPlan.sizing(),
             new InputReport(graph.checkInputs(inputs).inputs(), fullPlan.report().warnings()));
-    return StageGraph.of(plan, graph.batches(), /* isAdaptive= */ true);
+    StageGraph stages = StageGraph.of(plan, graph.batches(), /* isAdaptive= */ true);
+    // The last stage stores the state, unless its record finds that too large.
+    List<StageDefinition> definitions = new ArrayList<>(stages.stages());
+    StageDefinition writer = definitions.remove(definitions.size() - 1);
+    definitions.add(
+        StageDefinition.ofAdaptive(List.of(), 1, writer.dependencies(), /* isPublished= */ false));
+    return new StageGraph(stages.plan(), definitions);
   }
 
   private static JobDefinition replaceStages(JobDefinition job, StageGraph graph) {

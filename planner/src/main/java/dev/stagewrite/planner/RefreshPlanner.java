@@ -15,6 +15,7 @@ import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.Session;
 import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.planner.correction.BaseVersion;
+import dev.stagewrite.planner.refresh.ChangedKeys;
 import dev.stagewrite.planner.refresh.Clustering;
 import dev.stagewrite.planner.refresh.ColumnTypes;
 import dev.stagewrite.planner.refresh.FileChanges;
@@ -118,10 +119,14 @@ final class RefreshPlanner {
       throw new FullRunException(
           "The query has a collation, under which different values are equal");
     }
-    return new RefreshableQuery(
-        shouldBreakTies ? RefreshableQuery.breakTies(original, context.factory()) : original,
-        new ColumnTypes(context.engine()),
-        isUtc());
+    return FullRunException.convertRefusal(
+        () ->
+            new RefreshableQuery(
+                shouldBreakTies
+                    ? RefreshableQuery.breakTies(original, context.factory())
+                    : original,
+                new ColumnTypes(context.engine()),
+                isUtc()));
   }
 
   private boolean isUtc() {
@@ -138,7 +143,7 @@ final class RefreshPlanner {
       if (full.readsTable()) {
         throw new FullRunException("The query reads its own table");
       }
-      return planRefresh(jobs, base, record);
+      return FullRunException.convertRefusal(() -> planRefresh(jobs, base, record));
     } catch (FullRunException e) {
       if (request.incremental() == IncrementalMode.REQUIRED
           && head.filter(found -> found.metadata().currentSnapshot() != null).isPresent()) {
@@ -186,6 +191,7 @@ final class RefreshPlanner {
         snapshotIds,
         columnsRead,
         breaksTies,
+        null,
         null);
   }
 
@@ -243,7 +249,7 @@ final class RefreshPlanner {
             input.changes().checkReadable(table.getEnvironment(), record.getInput(name)));
     return RefreshJobs.addReport(
         jobs.defineRowChange(base.head(), plan, keyColumn),
-        record.toAttachment(),
+        record.withKeyColumn(keyColumn).toAttachment(),
         Method.INCREMENTAL,
         "The rows with an affected value of column '%s' are recomputed. %s"
             .formatted(keyColumn, changes));
@@ -307,19 +313,21 @@ final class RefreshPlanner {
     PlanningContext context = getFullRun().context();
     try {
       RefreshableQuery query = analyzeQuery(context, getRelation(), breaksTies);
-      return StoredAggregate.find(
-              query,
-              context.factory(),
-              compareInputs(input -> FileChanges.ofNone(input.allFiles())))
-          .filter(aggregate -> !isCheapByKeys(query, aggregate.getInputName(), definition))
-          .map(aggregate -> aggregate.planRebuild(context.engine()))
-          .map(
-              plan ->
-                  RefreshJobs.addReport(
-                      jobs.defineAggregation(plan),
-                      record.withState(breaksTies, plan.chunks()).toAttachment(),
-                      Method.FULL,
-                      reason + ". This run stores partial aggregates for the next one"));
+      return FullRunException.convertRefusal(
+          () ->
+              StoredAggregate.find(
+                      query,
+                      context.factory(),
+                      compareInputs(input -> FileChanges.ofNone(input.allFiles())))
+                  .filter(aggregate -> !isCheapByKeys(query, aggregate.getInputName(), definition))
+                  .map(aggregate -> aggregate.planRebuild(context.engine()))
+                  .map(
+                      plan ->
+                          RefreshJobs.addReport(
+                              jobs.defineAggregation(plan),
+                              record.withState(breaksTies, plan.chunks()).toAttachment(),
+                              Method.FULL,
+                              reason + ". This run stores partial aggregates for the next one")));
     } catch (FullRunException e) {
       return Optional.empty();
     }
@@ -375,15 +383,19 @@ final class RefreshPlanner {
     return inputs;
   }
 
-  private static FileChanges compareFiles(PlanningInput input, RefreshRecord previous) {
+  private FileChanges compareFiles(PlanningInput input, RefreshRecord previous) {
     PinnedInput files = input.allFiles();
+    PinnedInput oldFiles = previous.getInput(files.name());
     Long snapshotId = previous.snapshotIds().get(files.name());
-    return FileChanges.of(
-        previous.getInput(files.name()),
-        files,
-        snapshotId != null && input.source() instanceof IcebergSource source
-            ? Compaction.listCompactions(source, snapshotId)
-            : List.of());
+    if (snapshotId == null || !(input.source() instanceof IcebergSource source)) {
+      return FileChanges.of(oldFiles, files, List.of());
+    }
+    FileChanges changes =
+        FileChanges.of(oldFiles, files, Compaction.listCompactions(source, snapshotId));
+    return changes.hasBothKinds()
+        ? changes.withKeys(
+            ChangedKeys.find(table.getEnvironment(), files.name(), source, snapshotId).orElse(null))
+        : changes;
   }
 
   /** Binds the query with the parameters and the clock of the base version. */

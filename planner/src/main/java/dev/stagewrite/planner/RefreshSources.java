@@ -10,6 +10,7 @@ import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.ValueRange;
+import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.JoinFilter;
 import dev.stagewrite.plan.ScanSource;
@@ -150,17 +151,22 @@ final class RefreshSources {
    * stage.
    */
   PlannedGraph removeSideSources(PlannedGraph graph) {
-    List<StagePlan> stages = new ArrayList<>(graph.stages());
-    StagePlan last = stages.remove(stages.size() - 1);
     Set<String> names =
         listSideQueries().stream().map(SharedQuery::name).collect(Collectors.toSet());
-    last.listExchanges().stream()
+    graph.stages().get(graph.stages().size() - 1).listExchanges().stream()
         .filter(source -> names.contains(source.viewName()))
         .forEach(source -> stageIndexes.put(source.viewName(), source.producerStage()));
-    stages.add(
-        last.withSources(
-            last.sources().stream().filter(source -> !names.contains(source.viewName())).toList()));
-    return new PlannedGraph(stages, graph.batches());
+    // A stage of the second plan for hot keys can have the sources of the last stage.
+    return new PlannedGraph(
+        graph.stages().stream()
+            .map(
+                stage ->
+                    stage.withSources(
+                        stage.sources().stream()
+                            .filter(source -> !names.contains(source.viewName()))
+                            .toList()))
+            .toList(),
+        graph.batches());
   }
 
   /** Returns {@code graph} with the filters and the stored input names of the derived scans. */
@@ -199,7 +205,9 @@ final class RefreshSources {
                 .anyMatch(
                     side ->
                         side instanceof OpaqueQuery
-                            && side.listColumns().contains(sink.columns().get(0).name()));
+                            && side.listColumns()
+                                .equals(
+                                    sink.columns().stream().map(ExchangeColumn::name).toList()));
     return stage.withDescription(
         isRangeStage
             ? "cover the keys by ranges, with which scans skip row groups"

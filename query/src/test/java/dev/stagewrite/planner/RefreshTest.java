@@ -24,6 +24,7 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.parquet.ParquetFooter;
+import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -447,6 +448,27 @@ class RefreshTest extends RefreshTestBase {
     appendRows("factors", "SELECT 2 AS customer, 3 AS factor");
     assertMethod(request, FULL);
     assertMethod(request.withParameters(Map.of("first", "2")), FULL);
+  }
+
+  @Test
+  void chainSkipsTheRowsThatItsInputOnlyCopied() {
+    String sql = "SELECT total, count(DISTINCT shipment) AS shipment_count FROM result GROUP BY 1";
+    QueryRequest consumer =
+        createRefresh("consumer", sql, Map.of("result", List.of(TOTALS.table())));
+    appendDays(0, 2);
+    runRequest(TOTALS);
+    runRequest(consumer);
+    fixture.executeSql("CREATE VIEW result AS " + TOTALS_SQL);
+    deleteRows("events", "shipment = 2 OR id = 15");
+    assertMethod(TOTALS, INCREMENTAL);
+    assertMethod(TOTALS, UNCHANGED);
+    appendDays(2, 3);
+    assertMethod(TOTALS, INCREMENTAL);
+
+    Job job = runRequest(consumer.withIncremental(IncrementalMode.REQUIRED));
+
+    assertThat(QueryPlan.of(job).getInput("result (changed keys)").columns()).hasSize(1);
+    fixture.assertSameRows(job.getTable(), sql);
   }
 
   @Test

@@ -86,6 +86,7 @@ abstract class RefreshTestBase extends QueryTestBase {
         throw e;
       }
       refusal = e.getMessage();
+      assertThat(refusal).doesNotContain("The refresh cannot be");
       job = openRequest(request);
       assertThat(getReport(job).method()).isEqualTo(RefreshReport.Method.FULL);
     }

@@ -31,7 +31,8 @@ public record RefreshReport(Method method, String reason) {
         .map(report -> Json.decodeTree(report, RefreshReport.class, "of the refresh"));
   }
 
-  static Optional<RefreshReport> findInSummary(Map<String, String> summary) {
+  /** Returns the report in the summary of a snapshot. */
+  public static Optional<RefreshReport> findInSummary(Map<String, String> summary) {
     return Optional.ofNullable(summary.get(METHOD_PROPERTY))
         .map(
             name ->

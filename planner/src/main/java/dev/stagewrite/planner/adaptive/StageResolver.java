@@ -17,6 +17,7 @@ import dev.stagewrite.plan.StageChecker;
 import dev.stagewrite.plan.StageDecision;
 import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.correction.CorrectionResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,6 +116,15 @@ public final class StageResolver {
       StageDecision decision =
           MergeDivider.decideStage(createSizer(stageIndex, stage), stages, outputs, stageIndex);
       return createCheckedRecord(stageIndex, decision.listExchangeBatches().size(), decision);
+    }
+    if (stage.sink() instanceof StateSink) {
+      List<BatchDescription> batches =
+          measureStage(stage.listExchanges().get(0).producerStage()).sumSizeBytes()
+                  > StateSink.LIMIT_BYTES
+              ? List.of()
+              : List.of(BatchDescription.EMPTY);
+      return createCheckedRecord(
+          stageIndex, batches.size(), StageDecision.of(stage, stageIndex, batches, null));
     }
     StagePlan planned = stage;
     Optional<StageDecision> empty =

@@ -60,6 +60,10 @@ public final class ColumnTypes {
     }
   }
 
+  void addType(String column, SqlType type) {
+    types.put(column, type);
+  }
+
   void copyType(String newColumn, String column) {
     types.put(newColumn, getType(column));
   }

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the files of an input differ from those that the base version's job pinned. A file with other
@@ -31,9 +32,14 @@ import java.util.stream.Stream;
  *
  * @param sizeBytes that of the current files
  * @param isIdentical whether the same files come in the same order
+ * @param keys null unless all changed rows are known to have one of these keys
  */
 public record FileChanges(
-    long sizeBytes, PinnedInput added, PinnedInput removed, boolean isIdentical) {
+    long sizeBytes,
+    PinnedInput added,
+    PinnedInput removed,
+    boolean isIdentical,
+    @Nullable ChangedKeys keys) {
   /**
    * Compares two states of an input.
    *
@@ -73,13 +79,14 @@ public record FileChanges(
                 .allMatch(
                     index ->
                         removeOffsets(previous.files().get(index))
-                            .equals(removeOffsets(current.files().get(index)))));
+                            .equals(removeOffsets(current.files().get(index)))),
+        null);
   }
 
   /** Returns the changes of an input that has none. */
   public static FileChanges ofNone(PinnedInput current) {
     PinnedInput empty = current.withFiles(List.of());
-    return new FileChanges(current.sumSizeBytes(), empty, empty, true);
+    return new FileChanges(current.sumSizeBytes(), empty, empty, true, null);
   }
 
   /** Returns changes that add one byte, for estimates. */
@@ -89,7 +96,8 @@ public record FileChanges(
         current.withFiles(
             current.files().stream().limit(1).map(file -> file.withByteRange(0, 1)).toList()),
         current.withFiles(List.of()),
-        false);
+        false,
+        null);
   }
 
   /** A stored file has no offsets. */
@@ -167,7 +175,13 @@ public record FileChanges(
     return !added.files().isEmpty() || !removed.files().isEmpty();
   }
 
-  boolean hasBothKinds() {
+  /** Returns a copy with other {@code keys}. */
+  public FileChanges withKeys(@Nullable ChangedKeys otherKeys) {
+    return new FileChanges(sizeBytes, added, removed, isIdentical, otherKeys);
+  }
+
+  /** Returns whether files were both added and removed, so that rows may have been copied. */
+  public boolean hasBothKinds() {
     return !added.files().isEmpty() && !removed.files().isEmpty();
   }
 

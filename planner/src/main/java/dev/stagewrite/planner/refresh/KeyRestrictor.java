@@ -3,7 +3,6 @@ package dev.stagewrite.planner.refresh;
 import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Join;
 import dev.stagewrite.sql.relation.JoinKey;
-import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.Lateral;
 import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.Project;
@@ -215,12 +214,6 @@ final class KeyRestrictor {
             ? operator
             : Project.addColumns(
                 operator, Map.of(value, scans.factory.createExpression(term.tree())));
-    return Project.keepColumns(
-        Operators.createJoin(
-            JoinType.SEMI,
-            rows,
-            new SharedReference(keys.keys(), Map.of(key, keys.column())),
-            List.of(new JoinKey(value, JoinKey.NOT_DISTINCT, key))),
-        operator.listColumns());
+    return Project.keepColumns(keys.joinRows(rows, value, key), operator.listColumns());
   }
 }

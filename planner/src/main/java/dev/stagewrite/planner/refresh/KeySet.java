@@ -9,6 +9,8 @@ import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.ColumnPruner;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.relation.JoinKey;
+import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.OpaqueQuery;
 import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.SharedQuery;
@@ -62,6 +64,17 @@ public record KeySet(
             /* isRowLocal= */ true);
     return new KeySet(
         keys, column, type, new SharedQuery(factory.createName("ranges"), ranges, false), fraction);
+  }
+
+  /**
+   * Returns the {@code rows} whose column {@code value} is a key; {@code copy} is an unused name.
+   */
+  Operator joinRows(Operator rows, String value, String copy) {
+    return Operators.createJoin(
+        JoinType.SEMI,
+        rows,
+        new SharedReference(keys, Map.of(copy, column)),
+        List.of(new JoinKey(value, JoinKey.NOT_DISTINCT, copy)));
   }
 
   /** Returns whether files have bounds by which values of {@code type} can be excluded. */

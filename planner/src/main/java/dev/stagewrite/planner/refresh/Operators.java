@@ -17,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /** Builds and inspects trees of operators. */
 final class Operators {
@@ -42,7 +42,7 @@ final class Operators {
     return operator.listInputs().get(0);
   }
 
-  static Operator mapScans(Operator operator, UnaryOperator<Scan> mapper) {
+  static Operator mapScans(Operator operator, Function<Scan, Operator> mapper) {
     return operator instanceof Scan scan
         ? mapper.apply(scan)
         : operator.mapInputs(input -> mapScans(input, mapper));

@@ -43,6 +43,11 @@ public record RefreshBase(TableHead head, Job job, RefreshRecord record) {
     if (snapshot == null) {
       throw new FullRunException("The table has no version yet");
     }
+    return find(table, head, snapshot);
+  }
+
+  /** Finds the job that wrote {@code snapshot}. */
+  static RefreshBase find(Table table, TableHead head, Snapshot snapshot) {
     long version = snapshot.sequenceNumber();
     Optional<RefreshBase> found;
     try {

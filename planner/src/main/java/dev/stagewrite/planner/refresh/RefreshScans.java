@@ -40,6 +40,7 @@ final class RefreshScans {
   final ColumnTypes types;
   final boolean isUtc;
   private final Map<String, RefreshInput> inputs;
+  private final Map<String, KeySet> changedKeySets = new HashMap<>();
   private final Map<String, DerivedScan> derivedScans = new LinkedHashMap<>();
 
   /** The share of its input that the filters of a scan of the query keep, by the scan's columns. */
@@ -145,9 +146,44 @@ final class RefreshScans {
   Optional<Operator> scanFiles(Operator pipeline, PinnedInput files) {
     Scan scan = Operators.getScan(pipeline);
     double fraction = (double) files.sumSizeBytes() / getSizeBytes(getInput(scan));
-    return files.files().isEmpty()
-        ? Optional.empty()
-        : Optional.of(addScan(pipeline, new DerivedScan(scan.sourceName(), files, null, fraction)));
+    if (files.files().isEmpty()) {
+      return Optional.empty();
+    }
+    ChangedKeys changedKeys = getChanges(scan).keys();
+    if (changedKeys == null) {
+      return Optional.of(
+          addScan(pipeline, new DerivedScan(scan.sourceName(), files, null, fraction)));
+    }
+    KeySet keys =
+        changedKeySets.computeIfAbsent(
+            scan.sourceName(), name -> readChangedKeys(name, changedKeys));
+    String value = createColumnLike(keys.column());
+    Map<String, String> sourceColumns = new LinkedHashMap<>(scan.sourceColumns());
+    sourceColumns.put(value, changedKeys.column());
+    RangeFilter filter =
+        KeySet.hasBounds(keys.type())
+            ? new RangeFilter(
+                keys, new Column(changedKeys.column(), keys.type()), KeyTerm.ofColumn(value))
+            : null;
+    Operator rows =
+        addScan(
+            new Scan(scan.sourceName(), sourceColumns),
+            new DerivedScan(scan.sourceName(), files, filter, fraction));
+    Operator changedRows =
+        Project.keepColumns(
+            keys.joinRows(rows, value, createColumnLike(value)), scan.listColumns());
+    return Optional.of(Operators.mapScans(pipeline, unused -> changedRows));
+  }
+
+  private KeySet readChangedKeys(String inputName, ChangedKeys changedKeys) {
+    Column stored = changedKeys.files().columns().get(0);
+    String column = factory.createColumn();
+    types.addType(column, stored.type());
+    return createKeySet(
+        addScan(
+            new Scan(inputName, Map.of(column, stored.name())),
+            new DerivedScan(inputName, changedKeys.files(), null, 0)),
+        column);
   }
 
   /**
@@ -230,7 +266,9 @@ final class RefreshScans {
           derived.fraction()
               * getSizeBytes(input)
               * columnFraction
-              * (derived.files() != null && input.changes().hasBothKinds()
+              * (derived.files() != null
+                      && input.changes().hasBothKinds()
+                      && input.changes().keys() == null
                   ? CANCELLATION_COST_FACTOR
                   : 1);
     }

@@ -210,8 +210,7 @@ public final class StoredAggregate {
    * previous}.
    */
   public StatePlan planUpdate(Engine engine, Chunks previous, StateSink.StateFile state) {
-    return createPlan(
-        engine, previous, List.of(new InputFile(state.location(), state.content().length, null)));
+    return createPlan(engine, previous, List.of(state.toInputFile()));
   }
 
   private StatePlan createPlan(Engine engine, Chunks previous, List<InputFile> stateFiles) {

@@ -2,14 +2,9 @@ package dev.stagewrite.planner.source;
 
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.input.PinnedInput;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.util.SnapshotUtil;
 
 /** The files of an Iceberg input before and after a snapshot that changed no row. */
 public record Compaction(PinnedInput before, PinnedInput after) {
@@ -21,34 +16,25 @@ public record Compaction(PinnedInput before, PinnedInput after) {
    * source}, oldest first. It omits those that the retained snapshots do not show.
    */
   public static List<Compaction> listCompactions(IcebergSource source, long previousId) {
-    TableMetadata metadata = source.getMetadata();
-    Long snapshotId = source.getSnapshotId();
-    if (snapshotId == null || snapshotId == previousId) {
-      return List.of();
-    }
-    Deque<Snapshot> compactions = new ArrayDeque<>();
-    for (Snapshot snapshot : SnapshotUtil.ancestorsOf(snapshotId, metadata::snapshot)) {
-      Long parentId = snapshot.parentId();
-      if (isOwnCompaction(snapshot) && parentId != null && metadata.snapshot(parentId) != null) {
-        compactions.addFirst(snapshot);
-      }
-      if (Objects.equals(parentId, previousId)) {
-        return compactions.stream()
-            .limit(MAXIMUM_COUNT)
-            .map(
-                compaction ->
-                    new Compaction(
-                        source
-                            .openSnapshot(metadata.snapshot(compaction.parentId()))
-                            .pinInput(List.of()),
-                        source.openSnapshot(compaction).pinInput(List.of())))
-            .toList();
-      }
-    }
-    return List.of();
+    List<Snapshot> successors = source.listSuccessors(previousId);
+    return successors.stream()
+        .filter(
+            snapshot ->
+                isOwnCompaction(snapshot)
+                    && source.getMetadata().snapshot(snapshot.parentId()) != null)
+        .limit(MAXIMUM_COUNT)
+        .map(
+            compaction ->
+                new Compaction(
+                    source
+                        .openSnapshot(source.getMetadata().snapshot(compaction.parentId()))
+                        .pinInput(List.of()),
+                    source.openSnapshot(compaction).pinInput(List.of())))
+        .toList();
   }
 
-  private static boolean isOwnCompaction(Snapshot snapshot) {
+  /** Returns whether Stagewrite's {@code compact} wrote {@code snapshot}. */
+  public static boolean isOwnCompaction(Snapshot snapshot) {
     return DataOperations.REPLACE.equals(snapshot.operation())
         && snapshot.summary() != null
         && snapshot.summary().containsKey(TableHead.JOB_ID_PROPERTY);

@@ -16,9 +16,11 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueRange;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot of an Iceberg table. It reads manifests only: no footer and no listing. */
@@ -203,6 +206,28 @@ public final class IcebergSource implements InputSource {
 
   TableMetadata getMetadata() {
     return metadata;
+  }
+
+  public Location getLocation() {
+    return location;
+  }
+
+  /**
+   * Returns the snapshots after {@code previousId} up to this one, oldest first; none unless the
+   * retained snapshots show that it is an ancestor.
+   */
+  public List<Snapshot> listSuccessors(long previousId) {
+    Deque<Snapshot> successors = new ArrayDeque<>();
+    if (snapshot != null && snapshot.snapshotId() != previousId) {
+      for (Snapshot ancestor :
+          SnapshotUtil.ancestorsOf(snapshot.snapshotId(), metadata::snapshot)) {
+        successors.addFirst(ancestor);
+        if (Objects.equals(ancestor.parentId(), previousId)) {
+          return List.copyOf(successors);
+        }
+      }
+    }
+    return List.of();
   }
 
   /** Opens another snapshot of the table with the same schema. */
