@@ -37,7 +37,7 @@ other two skip on loopback. The choice rests on the shape of large jobs instead.
 | Direct: a consumer's reads | 97,000 of 3 KB | 970,000 of 0.3 KB |
 | On the worker, one object for the whole stage | 1,200 of 260 KB | 12,000 of 27 KB |
 | On the worker, objects of 1 GB that can be copied while the stage runs | 15,000 of 21 KB | 150,000 of 2 KB |
-| Merge stage (from `dry-run --stages`) | 80 of 4 MB | See docs/merged-exchanges.md |
+| Merge stage (from `dry-run --stages`) | 94 of 3.3 MB | 371 of 0.8 MB |
 
 A worker cannot both copy early and leave few objects, and its index grows with workers times consumers. So large exchanges are merged, and small ones stay direct.
 Background copies might still pay between about 50 and 500 GB, where a job lasts minutes. That needs a measurement on real links.

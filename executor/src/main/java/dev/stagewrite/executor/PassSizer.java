@@ -20,9 +20,10 @@ final class PassSizer {
   private static final double MAXIMUM_REPEATED_FRACTION = 0.125;
 
   /**
-   * A pass of more rows is so far beyond the CPU cache that dividing the batch's rows first pays.
+   * Larger passes begin to spill. Below it, refining costs more than it saves
+   * (journal/refined-partitions.md).
    */
-  private static final long LARGE_PASS_ROW_COUNT = 2_000_000;
+  private static final long LARGE_PASS_ROW_COUNT = 5_000_000;
 
   /**
    * Passes of this many rows fit a slot's memory, which matters more than the work that they
@@ -61,10 +62,18 @@ final class PassSizer {
     }
     passCount = Math.max(1, passCount);
     int factor =
-        rowCount / passCount >= LARGE_PASS_ROW_COUNT && canRefine(stage, sources)
+        isLargePass(sources, rowCount / passCount) && canRefine(stage, sources)
             ? chooseRefinedCount(sources, rowCount, usefulCount) / partCount
             : 0;
     return factor >= Pass.MINIMUM_REFINEMENT_FACTOR ? factor * partCount : passCount;
+  }
+
+  private static boolean isLargePass(List<BatchSource> sources, long passRowCount) {
+    return sources.stream()
+        .anyMatch(
+            source ->
+                source instanceof ExchangeScan scan
+                    && scan.plan().sizing().scaleSize(passRowCount) >= LARGE_PASS_ROW_COUNT);
   }
 
   /** No hash divides a sort range, and the writer of table partitions has no hash table. */

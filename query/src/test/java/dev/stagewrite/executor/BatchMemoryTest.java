@@ -14,7 +14,9 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.EngineSettings;
 import dev.stagewrite.engine.MemoryPool;
+import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.SizingSettings;
@@ -169,27 +171,24 @@ class BatchMemoryTest {
   }
 
   @Test
-  void largePartitionIsRefinedAndNeitherSpillsNorLosesTheOrderOfAKey() {
+  void largePartitionsAreRefinedIntoPassesThatKeepTheOrderOfEachKey() {
     int rows =
         fixture.addStage(
             "SELECT hash(range % 1200000) AS k, range AS v FROM range(2400000)", List.of("k"));
-    int result =
-        fixture.addStage(
-            "SELECT * FROM (SELECT k, first(v) AS a, last(v) AS b FROM x GROUP BY k) WHERE a % 1000 = 0 OR b - a <> 1200000",
-            List.of(), new ExchangeSource("x", rows, ReadMode.PARTITIONED));
-    Job job = fixture.openJob(new SizingSettings(1, Long.MAX_VALUE, 0), true);
-    try (BatchRunner runner = new BatchRunner(job, directory, SLOT_BYTES)) {
-      JobRunner.runBatches(runner, List.of(0));
-      try (Batch batch = runner.createBatch(JobRunner.resolveBatches(job, result).get(0))) {
-        batch.fetchInput();
-        batch.computeResult();
-        batch.stageResult(() -> {});
-        assertThat(batch.getSpilledBytes()).isZero();
-      }
-    }
-    new Committer(job).commitJob();
-    assertThat(fixture.queryTable("SELECT count(*) || ' ' || count_if(b - a = 1200000) FROM t"))
-        .containsExactly("1200 1200");
+    // The base of the row ordinals differs between passes.
+    fixture.addStage(
+        "SELECT getvariable('stagewrite_ordinal_base')::VARCHAR AS pass, count(*) AS key_count, count_if(b - a = 1200000)::BIGINT AS ordered_count FROM (SELECT first(v) AS a, last(v) AS b FROM x GROUP BY k)",
+        List.of(),
+        new ExchangeSource("x", rows, ReadMode.PARTITIONED));
+    Job job = fixture.openJob(new SizingSettings(1, Long.MAX_VALUE, 0, 10), true);
+    JobRunner.runJob(job, directory, 1);
+
+    assertThat(((ExchangeSink) QueryPlan.of(job).stages().get(rows).sink()).partitionCount())
+        .isEqualTo(4);
+    assertThat(
+            fixture.queryTable(
+                "SELECT concat_ws(' ', count(DISTINCT pass), sum(key_count), sum(ordered_count)) FROM t"))
+        .containsExactly("24 1200000 1200000");
   }
 
   @Test
