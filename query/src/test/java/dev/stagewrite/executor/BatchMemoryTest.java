@@ -122,6 +122,9 @@ class BatchMemoryTest {
         };
 
     for (int stageIndex : List.of(rows, result)) {
+      // The producer must keep its object on the disk, however little of that is free.
+      long allowanceBytes = stageIndex == rows ? Long.MAX_VALUE / 2 : 0;
+      disk.addReservedBytes(-allowanceBytes);
       try (BatchRunner runner =
           new BatchRunner(
               job,
@@ -130,15 +133,13 @@ class BatchMemoryTest {
               new MemoryPool(1))) {
         JobRunner.runBatches(runner, JobRunner.resolveBatches(job, stageIndex));
       }
+      disk.addReservedBytes(allowanceBytes);
     }
 
     new Committer(job).commitJob();
     fixture.assertExpectedRows();
-    assertThat(fullDiskCount)
-        .as(
-            "engines beside exchange data, which needs 16 GiB free; freeBytes=%d",
-            directory.toFile().getUsableSpace())
-        .hasValue(1);
+    assertThat(fullDiskCount).hasValue(1);
+
     assertThat(disk.hasReservedSpace()).isTrue();
   }
 

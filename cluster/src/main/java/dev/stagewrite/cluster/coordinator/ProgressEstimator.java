@@ -45,11 +45,16 @@ final class ProgressEstimator {
               * (sizes.batchCount() > 0
                   ? (double) sizes.inputBytes() / sizes.batchCount()
                   : estimatedBytes / Math.max(1, batchCount));
-      // Batches differ in size, so their count replaces the estimate only as the stage advances.
+      // The largest batches run first, so an extrapolation from the staged ones is too high. It
+      // replaces the estimate only late in the stage.
       double missingFraction =
           batchCount == 0 ? 0 : 1 - (double) stage.stagedBatchCount() / batchCount;
+      double stagedFraction = 1 - missingFraction;
+      double countWeight = stagedFraction * stagedFraction;
       double expectedBytes =
-          stagedBytes + missingFraction * (missingFraction * estimatedBytes + stagedBytes);
+          stagedBytes
+              + (1 - countWeight) * Math.max(0, estimatedBytes - stagedBytes)
+              + stagedFraction * missingFraction * stagedBytes;
       double outputRatio =
           sizes.inputBytes() > 0
               ? (double) sizes.outputBytes() / (double) sizes.inputBytes()

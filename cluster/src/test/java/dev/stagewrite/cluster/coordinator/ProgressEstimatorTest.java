@@ -52,6 +52,8 @@ class ProgressEstimatorTest {
     // A failover lost the measurements of some batches, or of all.
     "10, 4, 2, 200, 20, 400, 1000, 100",
     "10, 4, 0, 0, 0, 400, 1000, 500",
+    // The first batches are the largest.
+    "10, 2, 2, 500, 50, 500, 1060, 106",
     "10, 10, 10, 3000, 30, 3000, 3000, 30",
     "0, 0, 0, 0, 0, 0, 0, 1000"
   })

@@ -132,16 +132,22 @@ class CommandLineTest {
   }
 
   @Test
-  void profileOfResumedJobMarksLowerBounds() throws Exception {
-    String job = " --table resumed --job-id first";
+  void profileOfResumedJobMarksLowerBoundsOnlyIfMeasurementsAreLost() throws Exception {
+    assertThat(profileResumedJob("resumed", false)).contains(" 300 ").doesNotContain(">=");
+    assertThat(profileResumedJob("unmeasured", true)).contains(">=300");
+  }
+
+  private String profileResumedJob(String table, boolean losesStatistics) throws Exception {
+    String job = " --table " + table + " --job-id first";
     String run = "run --input events=events" + job;
     installation.runCommand(run + " --no-commit", "--sql", SQL).parseJson();
+    if (losesStatistics) {
+      installation.runProgram(List.of("find", table, "-name", "statistics", "-delete"));
+    }
     installation.runCommand(run, "--sql", SQL).parseJson();
-    assertThat(
-            installation
-                .runProgram(List.of(("bin/stagewrite job profile" + job).split(" ")))
-                .output())
-        .contains(">=300");
+    return installation
+        .runProgram(List.of(("bin/stagewrite job profile" + job).split(" ")))
+        .output();
   }
 
   @Test
