@@ -50,6 +50,7 @@ final class ExchangeIndex {
 
   private final JobStages stages;
   private final Job job;
+  private final IndexTables tables;
   private final int groupSize;
   private final int maximumInlineBytes;
   private final Cache<GroupKey, IndexGroup> groups =
@@ -73,6 +74,7 @@ final class ExchangeIndex {
   ExchangeIndex(JobStages stages, int groupSize, int maximumInlineBytes) {
     this.stages = stages;
     this.job = stages.getJob();
+    this.tables = new IndexTables(job.getTable().getStore(), getParallelism());
     this.groupSize = groupSize;
     this.maximumInlineBytes = maximumInlineBytes;
   }
@@ -163,12 +165,9 @@ final class ExchangeIndex {
     }
     List<SegmentList> segments;
     try {
-      segments =
-          group.readSegments(job.getTable().getStore(), getTableLocation(key), firstRow, endRow);
+      segments = group.readSegments(tables, getTableLocation(key), firstRow, endRow);
     } catch (StagewriteException e) {
-      segments =
-          rebuildGroup(key, e)
-              .readSegments(job.getTable().getStore(), getTableLocation(key), firstRow, endRow);
+      segments = rebuildGroup(key, e).readSegments(tables, getTableLocation(key), firstRow, endRow);
     }
     List<ObjectRange> ranges = new ArrayList<>();
     for (int offset = first; offset < end; offset++) {
@@ -282,7 +281,7 @@ final class ExchangeIndex {
     IndexGroup stored = toStoredGroup(group);
     ObjectStore store = job.getTable().getStore();
     if (stored.table() == null) {
-      store.putObject(getTableLocation(key), Payload.of(requireNonNull(group.table())), condition);
+      tables.writeTable(getTableLocation(key), requireNonNull(group.table()), condition);
     }
     store.putObject(
         getLocation(key), Payload.of(IndexGroup.FORMAT.encodeRecord(stored)), condition);

@@ -4,7 +4,6 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.RecordFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sizes the total size of the segments of each index
  * @param rowCounts their total number of rows
  * @param rowOffsets where each row of the table starts, and after the last the table's size
- * @param table null if it is so large that it is stored as an object of its own
+ * @param table null if it is so large that it is stored in {@link IndexTables}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record IndexGroup(
@@ -127,13 +126,13 @@ record IndexGroup(
    * endRow}.
    */
   List<SegmentList> readSegments(
-      ObjectStore store, Location tableLocation, int firstRow, int endRow) {
+      IndexTables tables, Location tableLocation, int firstRow, int endRow) {
     int start = rowOffsets[firstRow];
     int length = rowOffsets[endRow] - start;
     ByteBuffer rows =
         table != null
             ? ByteBuffer.wrap(table).slice(start, length)
-            : ByteBuffer.wrap(store.readBytes(tableLocation, null, start, length));
+            : tables.readRange(tableLocation, rowOffsets[sizes.length], start, start + length);
     List<SegmentList> segments = Stream.generate(SegmentList::new).limit(producers.size()).toList();
     for (int row = firstRow; row < endRow; row++) {
       int end = rowOffsets[row + 1] - Integer.BYTES;

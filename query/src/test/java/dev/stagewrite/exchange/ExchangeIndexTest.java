@@ -71,7 +71,7 @@ class ExchangeIndexTest {
     ExchangeRange range =
         requireNonNull(stages.readBatch(PRODUCER_COUNT + 77, null).ranges().get("x"));
     // A consumer that read the first row would rebuild the index from the records.
-    Location table = job.getStageLayout(0).getExchangeIndex("table-0");
+    Location table = job.getStageLayout(0).getExchangeIndex("table-0-0");
     byte[] content = store.readObject(table).clone();
     content[5] ^= 1;
     store.putObject(table, Payload.of(content), WriteCondition.NONE);
@@ -80,6 +80,19 @@ class ExchangeIndexTest {
 
     assertSegments(index.findSegments(0, ReadMode.PARTITIONED, range), 77);
     assertThat(readLocations).hasSize(2 * ((PRODUCER_COUNT + 255) / 256));
+    readLocations.clear();
+    assertSegments(index.findSegments(0, ReadMode.PARTITIONED, range), 77);
+    assertThat(readLocations).isEmpty();
+    // One of these rows lies in two shards.
+    for (int partition = 78; partition < 120; partition++) {
+      assertSegments(
+          index.findSegments(
+              0,
+              ReadMode.PARTITIONED,
+              new ExchangeRange(0, PRODUCER_COUNT, partition, partition + 1, PARTITION_COUNT, 0)),
+          partition);
+    }
+    assertThat(readLocations).hasSizeBetween(1, 2 * ((PRODUCER_COUNT + 255) / 256));
     assertSegments(
         index.findSegments(
             0,
