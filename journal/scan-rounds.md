@@ -42,3 +42,6 @@ The price of the cut is 40 output files in place of 16. Stages of four or more r
 A probe stage waited for its build side's size even if that was a whole input far above any broadcast. In TPC-H 10 at scale factor 4, one batch
 scanned `customer` for 616 of 1,500 ms while the other slots were idle. The planner now rules the broadcast out if half of an unfiltered input's
 estimate exceeds the limits. A filtered build side is still measured, because a rare value can make it a thousand times smaller than estimated.
+
+On an overloaded machine, three alternating runs of TPC-H 10 took 4.9 s (4.9 to 5.1) before and 3.7 s (2.9 to 4.6) after. Part of that gain is an
+exchange that the aggregate no longer needs, because no broadcast can change the join's partitioning. TPC-H 14 kept its plan and its time.

@@ -10,6 +10,7 @@ import dev.stagewrite.sql.relation.AggregateCall;
 import dev.stagewrite.sql.relation.Distinct;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Join;
 import dev.stagewrite.sql.relation.JoinKey;
 import dev.stagewrite.sql.relation.JoinType;
@@ -59,6 +60,8 @@ final class JoinPlanner {
     /** Returns whether the build side may lack many of the probe side's keys. */
     boolean isBuildSelective() {
       return build.estimate().rowCount() < build.estimate().unfilteredRowCount()
+          // The estimate ignores a bound on a clustered column, which may prune no whole file.
+          || build.root().streamOperators().anyMatch(Filter.class::isInstance)
           || 2 * build.estimate().countGroups(listBuildKeys())
               < probe.estimate().countGroups(listProbeKeys());
     }

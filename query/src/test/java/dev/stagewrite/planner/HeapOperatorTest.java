@@ -9,6 +9,7 @@ import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.executor.ScanReader;
 import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.JoinOption;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StagePlan;
@@ -157,6 +158,27 @@ class HeapOperatorTest {
           """)
   void selectsTheOperatorAndThePartitioning(boolean usesHeap, boolean hasKeyPeriod, String sql) {
     assertThat(runQuery(fixture.createRequest(sql))).isEqualTo(new Outcome(usesHeap, hasKeyPeriod));
+  }
+
+  @Test
+  void boundThatEveryRowPassesKeepsTheEstimateAndTheKeyFilter() {
+    List<QueryPlan> plans =
+        Stream.of("true", "k >= -5")
+            .map(
+                condition ->
+                    fixture
+                        .createRequest(
+                            "SELECT n, note FROM events JOIN (FROM parents WHERE %s) p ON scattered = p.k"
+                                .formatted(condition))
+                        .withBroadcastLimitBytes(0L))
+            .map(request -> QueryPlan.of(fixture.openJob(request)))
+            .toList();
+    assertThat(plans.get(1).stages().get(0).estimatedOutputBytes())
+        .isEqualTo(plans.get(0).stages().get(0).estimatedOutputBytes());
+    assertThat(
+            plans.get(1).stages().stream().flatMap(stage -> stage.hints().joinOptions().stream()))
+        .isNotEmpty()
+        .allMatch(JoinOption::canFilterProbe);
   }
 
   @Test
