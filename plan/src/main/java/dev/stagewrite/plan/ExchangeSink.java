@@ -1,6 +1,8 @@
 package dev.stagewrite.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ public record ExchangeSink(
     List<String> keyColumns,
     int partitionCount,
     @Nullable RangePartitioning ranges,
-    long keyPeriod)
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long keyPeriod)
     implements StageSink {
   /** Creates a sink whose partition count is chosen later. */
   public ExchangeSink(List<ExchangeColumn> columns, List<String> keyColumns) {

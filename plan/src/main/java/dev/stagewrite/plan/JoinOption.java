@@ -1,5 +1,8 @@
 package dev.stagewrite.plan;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+
 /**
  * Other ways to run a stage that joins two PARTITIONED sources, among which its stage record
  * chooses.
@@ -16,7 +19,7 @@ public record JoinOption(
     String buildView,
     boolean canBroadcast,
     boolean canFilterProbe,
-    boolean isBuildLarge) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isBuildLarge) {
   /** A filter of this many keys takes 50 MB of each worker's heap. */
   public static final long MAXIMUM_FILTER_ROW_COUNT = 32_000_000;
 

@@ -53,10 +53,10 @@ class ReproducibilityTest {
     List<StagePlan> stages = QueryPlan.of(job).stages();
     assertThat(stages)
         .map(StagePlan::reproducibility)
-        .containsExactly(SAME_ORDER, SAME_ORDER, NONE, SAME_ROWS, SAME_ROWS, NONE);
+        .containsExactly(SAME_ORDER, SAME_ORDER, NONE, SAME_ROWS, SAME_ROWS, SAME_ROWS, NONE);
     List<Location> singleCopies = new ArrayList<>();
     try (BatchRunner runner = new BatchRunner(job, directory)) {
-      for (int stage = 0; stage < 5; stage++) {
+      for (int stage = 0; stage < 6; stage++) {
         for (int index : JobRunner.resolveBatches(job, stage)) {
           Fragment fragment = runner.runBatch(index, () -> {}).orElseThrow();
           if (stages.get(stage).reproducibility() != NONE) {
@@ -67,7 +67,7 @@ class ReproducibilityTest {
     }
     assertThat(
             new ExchangeReleaser(job, stage -> stages.get(stage).reproducibility() == NONE)
-                .releaseStages(stage -> stage < 5))
+                .releaseStages(stage -> stage < 6))
         .containsExactly(1);
     assertThat(singleCopies).isNotEmpty();
     fixture.getStore().deleteObjects(singleCopies);
