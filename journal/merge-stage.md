@@ -62,3 +62,6 @@ Background copies might still pay between about 50 and 500 GB, where a job lasts
 - The first comparison measured nothing: the disk had under 16 GiB free, so every variant fell back to the store.
 - Merge batches reached 566 MB, because both producer groups and partitions round. A batch above 1.4 times its target is now divided by producers.
 - Planning 400 TB exhausted a 4 GB heap in the simulation of seven batch sizes, which is now skipped above 50,000 batches.
+- On 24 one-core workers and 10 store nodes, a job of 21 GB took 94 s direct, and 313 s with `size-scale=50`, with the same checksum. The scale gave it 12,380 merge batches
+  of 1.4 MB, and each read a range of one index table, which overloaded that object's three nodes. Tables are now stored in shards of 256 KiB, which a worker caches.
+  That run has not been repeated.
