@@ -43,9 +43,18 @@ thinned to the frame's width, which limits the copies and also the parallelism. 
 
 So a scalar function searches the bounds. The driver gives such a function no `BLOB` vectors, so the keys are in hex. With 200 bounds it took 200 ns a row
 over a list of byte arrays, and 120 ns over one array of words, both with the key's encoding. At first the bounds were an argument of every call. With 200,000 bounds,
-the number for terabytes, that cost 880 ns a row, because DuckDB copies a constant string for each chunk. A second function now loads them once for each query.
+the number for terabytes, that cost 880 ns a row, because DuckDB copies a constant string for each chunk. A second function now loads them once for each query. A search of that many bounds
+for random keys still took 1,280 ns a row on a loaded machine, presumably in cache misses.
 
 `avg` as `sum / count` can differ from DuckDB's in the last digit, since DuckDB divides in extended precision. The plan builds DuckDB's aggregate state and finalizes it.
 A quantile of a type other than a number is interpolated by DuckDB too, in a short list with the same weights.
+
+## Measurement
+
+[The manual](../docs/hot-keys.md#cost) has the runs. The aim was at most 25% more time than with uniform keys. Joins and deduplications meet it. A running sum took 22% to 32% more,
+`lag` 19% to 73%, and `median` 52% to 106%. The stage that assigns the ranges is the largest added cost. A quantile also sorts every range, although only one has its
+values: counting the rows of each range first would save that sort and the exchange. In no large stage did the slowest batch read more than 1.3 times the mean.
+
+At first the stage that computes the ranges of a window without keys got a second plan too. A few partitions with several ranges selected it, and added five stages for no gain.
 
 **Test.** `HotKeyTest`; `stagewrite.hot-key-rounds` adds random windows.

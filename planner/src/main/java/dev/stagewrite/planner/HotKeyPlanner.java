@@ -1,5 +1,6 @@
 package dev.stagewrite.planner;
 
+import dev.stagewrite.engine.RangeFunction;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.HotKeyRole;
 import dev.stagewrite.plan.HotKeyRole.Selection;
@@ -96,6 +97,7 @@ final class HotKeyPlanner {
     return isLarge
             && settings.isAdaptive()
             && sources.stream().allMatch(source -> source.mode() == ReadMode.PARTITIONED)
+            && sources.stream().noneMatch(HotKeyPlanner::hasRanges)
         ? new HotKeyPlanner(context, settings, stage).planVariant()
         : Optional.empty();
   }
@@ -136,6 +138,17 @@ final class HotKeyPlanner {
             stage.isOrderSensitive(),
             stage.hints(),
             role);
+  }
+
+  /** Ranges are already as even as a second plan could make them. */
+  private static boolean hasRanges(Source source) {
+    return ((Source.StageResult) source)
+        .producer()
+        .getSubplan()
+        .root()
+        .streamOperators()
+        .flatMap(operator -> operator.listExpressions().stream())
+        .anyMatch(expression -> expression.getSql().startsWith(RangeFunction.NAME));
   }
 
   private Optional<Variant> planVariant() {

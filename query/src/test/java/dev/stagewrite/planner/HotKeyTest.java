@@ -151,6 +151,12 @@ class HotKeyTest {
   }
 
   @Test
+  void givesRangesNoSecondPlan() {
+    assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())
+        .noneMatch(stage -> stage.sql().contains("lag(") && stage.hotKeys() != null);
+  }
+
+  @Test
   void keepsBatchesNearTheirMedianSize() {
     Job job =
         runQuery("SELECT id, s, sum(id) OVER (PARTITION BY hot ORDER BY id) AS total FROM e", 1);
