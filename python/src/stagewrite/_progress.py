@@ -17,8 +17,7 @@ class ProgressReporter:
     def __init__(self, job_id: str, show_progress: bool | None) -> None:
         self._bar = tqdm(
             desc=job_id,
-            unit="B",
-            unit_scale=True,
+            unit="batch",
             disable=None if show_progress is None else not show_progress,
         )
         self._logged_warnings: set[str] = set()
@@ -34,10 +33,7 @@ class ProgressReporter:
                 _LOGGER.warning("%s %s", prefix, warning)
         status = f"{progress.phase}, {progress.row_count:,} rows"
         if not self._bar.disable:
-            # The total is an estimate, and both fall after a restart.
-            stages = progress.stages
-            self._bar.total = sum(stage.expected_input_bytes for stage in stages)
-            self._bar.n = sum(stage.staged_input_bytes for stage in stages)
+            self._update_counts(progress)
             self._bar.set_postfix_str(status)
         elif (
             progress.phase != self._logged_phase
@@ -52,6 +48,21 @@ class ProgressReporter:
                 progress.staged_batch_count,
                 progress.batch_count,
             )
+
+    def _update_counts(self, progress: JobProgress) -> None:
+        """Count bytes, or batches if the job reads no bytes or has ended."""
+        stages = progress.stages
+        # The total is an estimate, and both numbers fall after a restart.
+        expected_bytes = sum(stage.expected_input_bytes for stage in stages)
+        has_bytes = expected_bytes > 0 and not progress.has_ended
+        self._bar.unit = "B" if has_bytes else "batch"
+        self._bar.unit_scale = has_bytes
+        if has_bytes:
+            self._bar.total = expected_bytes
+            self._bar.n = sum(stage.staged_input_bytes for stage in stages)
+        else:
+            self._bar.total = progress.batch_count
+            self._bar.n = progress.staged_batch_count
 
     def close(self) -> None:
         """End the bar's line."""
