@@ -42,8 +42,8 @@ public final class TableMaintainer {
    */
   private static final int WRITE_AMPLIFICATION_LIMIT = 4;
 
-  /** A change this old is compacted at any cost, so that deleted rows do leave the files. */
-  private static final Duration MAXIMUM_COMPACTION_DELAY = Duration.ofDays(1);
+  /** A change this old is compacted at any cost, so that deleted rows leave the files. Doing so every night would undo the gain of deletion vectors. */
+  private static final Duration MAXIMUM_COMPACTION_DELAY = Duration.ofDays(7);
 
   private final Coordinator coordinator;
   private final Table table;
