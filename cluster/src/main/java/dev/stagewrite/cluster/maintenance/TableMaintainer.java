@@ -32,7 +32,7 @@ import org.apache.iceberg.util.SnapshotUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One visit to a table: expiry, cleanup and compaction (docs/maintenance.md). */
+/** One visit to a table: expiry, cleanup and compaction (docs/automatic-maintenance.md). */
 public final class TableMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintainer.class);
 
@@ -42,7 +42,10 @@ public final class TableMaintainer {
    */
   private static final int WRITE_AMPLIFICATION_LIMIT = 4;
 
-  /** A change this old is compacted at any cost, so that deleted rows leave the files. Doing so every night would undo the gain of deletion vectors. */
+  /**
+   * A change this old is compacted at any cost, so that deleted rows leave the files. Doing so
+   * every night would undo the gain of deletion vectors.
+   */
   private static final Duration MAXIMUM_COMPACTION_DELAY = Duration.ofDays(7);
 
   private final Coordinator coordinator;

@@ -1,0 +1,32 @@
+# A terabyte on 600 one-core workers
+
+`benchmarks/large/surcharges.sql` deduplicates and joins two inputs that are not ordered by each other's keys. `bin/benchmark large-input` writes them in shards,
+and with `--expect` computes the expected row count and hash sum in shards, with plain DuckDB and no exchange. Release 0.3.0 ran 308 GB of it on 128 workers of two cores in 140 s:
+8.6 MB/s for each worker core.
+
+## Questions that one machine cannot answer
+
+On one machine all processes share a page cache, a disk and a loopback interface, so none has a worker's real limits.
+
+1. Does a worker with one core, 4 GiB, a 24 GB disk and a link of about 100 MB/s stay alive and reach that rate, with default options? Does a store node with one core?
+2. Over such links, what does the merge stage cost, and what does it save when workers are lost?
+3. Do 600 workers cause false losses or takeovers?
+
+The first two need only the large run's ratios: 1.7 GB of input for each worker, and two or three workers for each store node. So 24 workers answer them first.
+
+## 24 workers
+
+Commit `c6edad8b`, on 24 workers and 10 store nodes of one core, with 4% replays. Each line ran once, and traffic passed through tunnels that use the machines' cores.
+
+| Run | Input | Seconds | Result |
+|---|---|---|---|
+| New processes; 4 zombies, 20 polling readers and `gc` | 39 GB | 175 | The oracle's row count and hash sum. 9.3 MB/s for each worker core |
+| Half of the events | 21 GB | 94 | |
+| The same; six workers lost 13 s apart, three with notice, each back after 15 s | 21 GB | 103 | The row count of the line above |
+| The same without losses, with `stagewrite.size-scale=50`, so that the exchanges are merged | 21 GB | 313 | The row count and hash sum of the line above |
+
+The last run is no measure of the merge's cost: the scale also makes batches 50 times smaller, so 29,000 of them overloaded the store with requests. It did show that
+all batches of a stage read one index object, which overloaded its three store nodes. In the first run, the scan of the keys spent two thirds of its time uploading, because its output
+is replicated, and the last stage took 43 s for 10 GB, with batches of up to 335 MB.
+
+A merged terabyte needs more than 200 store nodes with 24 GB disks: three copies of the input, the largest exchange and the output are about 6.3 TB (calculated).
