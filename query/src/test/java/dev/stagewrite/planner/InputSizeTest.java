@@ -133,6 +133,24 @@ class InputSizeTest extends QueryTestBase {
             .formatted(lastKey, lastKey + 1));
   }
 
+  /** The input has 40 TB, and its keys do not order it. */
+  @Test
+  void plansForHotKeysFitTheReservedBatchIndexes() {
+    SyntheticInput input = new SyntheticInput(4_000, 10, 1_000_000_000, 8_000_000);
+    String calls =
+        "sum(padding) OVER (PARTITION BY k % #1000000007 ORDER BY k) + lag(k) OVER (PARTITION BY k % #1000000007 ORDER BY padding)";
+    String sql =
+        "SELECT ("
+            + calls.replace("#", "1")
+            + " + "
+            + calls.replace("#", "2")
+            + ")::BIGINT AS n, padding FROM e";
+    List<StageDefinition> stages = defineJob(input, createRequest(sql), 4800).stages();
+    assertThat(stages).hasSizeGreaterThan(20);
+    assertThat(stages.stream().mapToLong(StageDefinition::reservedBatchCount).sum())
+        .isLessThan(JobOpener.MAXIMUM_RESERVED_BATCH_COUNT / 2);
+  }
+
   @Test
   void storedPlanWithoutOneKeyRangeIsRefused() {
     SyntheticInput input = new SyntheticInput(28, 10, 10_000_000, 80_000);

@@ -20,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A query as the protocol stores it.
@@ -39,6 +40,11 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
    * A large stage reserves indexes for this multiple of its estimate. Beyond it, its batches grow.
    */
   private static final int RESERVATION_MARGIN = 8;
+
+  /**
+   * The stages for hot keys, which are many, share a fifth of the indexes that a job can reserve.
+   */
+  private static final int HOT_KEY_BATCH_COUNT = 5_000_000;
 
   /**
    * Defines the stages of a job.
@@ -92,6 +98,13 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
     QueryPlan plan = graph.plan();
     MergePolicy policy = new MergePolicy(new ExchangeSizer(plan.sizing()));
     int[] batchCounts = graph.estimateBatchCounts();
+    long hotKeyBatchCount =
+        HOT_KEY_BATCH_COUNT
+            / Math.max(
+                1,
+                IntStream.range(0, batchCounts.length)
+                    .filter(index -> isForHotKeys(plan, index))
+                    .count());
     List<StagePlan> stagePlans = new ArrayList<>();
     List<StageDefinition> definitions = new ArrayList<>();
     for (StagePlan stage : plan.stages()) {
@@ -132,6 +145,9 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
           Math.min(
               ExchangeSizer.MAXIMUM_BATCH_COUNT,
               Math.max(USUAL_RESERVED_COUNT, (long) RESERVATION_MARGIN * batchCounts[index]));
+      if (isForHotKeys(plan, index)) {
+        usableCount = Math.min(usableCount, hotKeyBatchCount);
+      }
       int reservedCount =
           Math.toIntExact(
               Math.max(1, described.size())
@@ -161,15 +177,10 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
             / ExchangeDivider.MAXIMUM_COUNT_FACTOR);
   }
 
-  /**
-   * Each SPLIT exchange has batches of its own, and so have the PARTITIONED ones together. Their
-   * groups for hot keys share one count, but may exceed it.
-   */
+  /** Each SPLIT exchange has batches of its own, and so have the PARTITIONED ones together. */
   private static int countSourceGroups(StagePlan stage) {
     return stage.listExchanges(ReadMode.SPLIT).size()
-        + Math.min(
-            stage.hotKeys() == null || stage.hotKeys().groups().isEmpty() ? 1 : 2,
-            stage.listExchanges(ReadMode.PARTITIONED).size());
+        + Math.min(1, stage.listExchanges(ReadMode.PARTITIONED).size());
   }
 
   /**
@@ -180,6 +191,11 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
     return plan.stages().get(stageIndex).listExchanges().stream()
         .map(source -> Math.min(stageIndex - 1, getLastStage(plan, source.producerStage())))
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static boolean isForHotKeys(QueryPlan plan, int stageIndex) {
+    boolean isMerge = plan.stages().get(stageIndex).kind() == StageKind.MERGE;
+    return plan.stages().get(isMerge ? stageIndex - 1 : stageIndex).servesHotKeys();
   }
 
   private static int getLastStage(QueryPlan plan, int producerStage) {
