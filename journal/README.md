@@ -23,6 +23,10 @@ Each entry records one design decision or check, with its options, measurements 
 | [drop-tombstone](drop-tombstone.md) | `drop` leaves a tombstone, so delayed requests miss a new table at its location. |
 | [catalog-evidence](catalog-evidence.md) | What a catalog's answers prove about its commits, ids and history. |
 | [row-lineage](row-lineage.md) | Copied rows keep their row ids in format version 3. |
+| [row-changes](row-changes.md) | Upserts, deletes, statements and refreshes share one plan, which yields the positions of the removed rows. |
+| [incremental-refresh](incremental-refresh.md) | A refresh recomputes the rows of the affected keys with the user's own query. |
+| [catalog-anchor](catalog-anchor.md) | An empty, tagged snapshot is the first parent in a catalog that checks parents. |
+| [automatic-maintenance](automatic-maintenance.md) | Which tables a cluster maintains, and when a compaction pays. |
 
 ## Queries
 
@@ -50,6 +54,14 @@ Each entry records one design decision or check, with its options, measurements 
 | [row-order-contract](row-order-contract.md) | Order is defined through a fixed set of operators, and a correlated subquery must state its own. |
 | [plan-checkers](plan-checkers.md) | Every plan is checked before it runs. |
 | [check-names](check-names.md) | A name in a check has one meaning, and an overwrite keeps the partitioning. |
+| [module-boundaries](module-boundaries.md) | Nine modules follow the path of a query. |
+| [statements](statements.md) | How statements are parsed, and how SQL names tables. |
+| [merge-stage](merge-stage.md) | Large exchanges are merged into the store. Background copies were faster at 1.7 GB, but their reads do not scale. |
+| [refined-partitions](refined-partitions.md) | A large consumer divides its rows once, in place of spilling. |
+| [hot-keys](hot-keys.md) | Measured sizes select a second plan that divides a hot key. |
+| [heap-join](heap-join.md) | Partitioned joins run in the exchange's reader. |
+| [key-periods](key-periods.md) | Dense keys are exchanged by range. |
+| [position-join](position-join.md) | A join of wide rows exchanges their positions. |
 
 ## Inputs and outputs
 
@@ -75,6 +87,8 @@ Each entry records one design decision or check, with its options, measurements 
 | [repeated-ids-of-queries](repeated-ids-of-queries.md) | A committed job id is refused if a file that it read has changed. |
 | [text-inputs-on-workers](text-inputs-on-workers.md) | Workers read CSV and JSON lines, with types that the plan fixes. |
 | [text-empty-column-types](text-empty-column-types.md) | The type of a text column without a value. |
+| [direct-scan](direct-scan.md) | Stages that only copy columns bypass DuckDB. |
+| [json-fields](json-fields.md) | A Java reader of JSON fields gained 5%, and was removed. |
 
 ## Cluster
 
@@ -92,6 +106,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [retry-rules](retry-rules.md) | Only a batch's oldest attempt counts, and a control group tells a fatal batch from preemption. |
 | [submission-resends](submission-resends.md) | A resent submission only resumes. |
 | [access-defaults](access-defaults.md) | The reader key reads only table files, and a node beyond loopback needs TLS. |
+| [exchange-eviction](exchange-eviction.md) | A worker moves exchange data to the store on notice, or when its disk is needed. |
 
 ## Clients
 
@@ -134,6 +149,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [wide-exchange](wide-exchange.md) | A fixed timeout took busy workers for lost ones. After the fix, an exchange of 6,872 by 6,188 gave the right rows through node failures. |
 | [exchange-requests](exchange-requests.md) | A consumer sends one request for each worker, and reads replicated objects from their producers' disks. |
 | [exchange-recovery](exchange-recovery.md) | The coordinator recomputes a lost worker's data at once and announces the replacements; consumers keep what they fetched. |
+| [terabyte-run](terabyte-run.md) | The large deduplication and join on one-core machines. |
 
 ## Checks and reviews
 

@@ -166,7 +166,7 @@ public final class CoordinatorServer implements AutoCloseable {
   /** Also logs the cause, because a refused worker shows only the status code. */
   private void refuseOtherVersion(RoutingContext context) {
     String message =
-        "This coordinator serves only /api/v2. Upgrade each worker to release 0.4.0 or later, and each client to 0.3.0 or later";
+        "This coordinator serves only /api/v2. Upgrade each worker and client to release 0.4.0 or later";
     String host = context.request().remoteAddress().hostAddress();
     if (refusedHosts.add(host)) {
       LOGGER.warn("Refused path={} of host={}. {}", context.normalizedPath(), host, message);
