@@ -84,7 +84,7 @@ final class DirectScanPlanner {
     if (operator instanceof Scan scan) {
       findCopiedColumns(scan, columns)
           .ifPresent(copied -> consumer.accept(scan.sourceName(), new ScanPath(copied, selection)));
-    } else if (operator instanceof Project project) {
+    } else if (operator instanceof Project project && computesOnlyRank(project)) {
       Map<String, String> oldNames = project.listCopiedColumns();
       if (columns.stream()
           .allMatch(name -> oldNames.containsKey(name) || !project.items().containsKey(name))) {
@@ -120,6 +120,13 @@ final class DirectScanPlanner {
             consumer);
       }
     }
+  }
+
+  /** Any other item may change the row count, as unnest does, even if no operator reads it. */
+  private static boolean computesOnlyRank(Project project) {
+    return project.items().values().stream()
+        .allMatch(
+            item -> item.findColumn().isPresent() || item.equals(DeduplicationPlanner.FIRST_RANK));
   }
 
   /**

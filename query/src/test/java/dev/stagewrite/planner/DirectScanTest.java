@@ -132,6 +132,11 @@ class DirectScanTest {
       strings = {
         "FROM e WHERE id % 2 = 0",
         "SELECT id, tiny + 1 AS tiny FROM e",
+        "SELECT id FROM (SELECT id, unnest(range(id % 3)) FROM many)",
+        "SELECT k, median(id) AS id FROM (SELECT id, k, unnest(range(id % 3)) FROM many) GROUP BY k",
+        "SELECT id, text, accented FROM (SELECT *, unnest(range(id % 3)) FROM many) QUALIFY "
+            + RANK_SQL
+            + " = 1",
         "SELECT id FROM narrow UNION ALL SELECT id + 1 FROM e",
         "SELECT id FROM late UNION ALL SELECT id FROM late WHERE flag",
         "SELECT * EXCLUDE (r) FROM (SELECT *, "
