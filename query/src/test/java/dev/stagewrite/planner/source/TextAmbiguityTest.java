@@ -113,9 +113,14 @@ class TextAmbiguityTest extends TextTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"13.01.2027", "2027-01-13"})
-  void refusesTimeRangeAfterFileHeadWithoutValues(String date) {
-    PinnedInput input = pinFile("t.csv", "id,v\n1," + date + " 08:00+01:00\n");
+  @CsvSource({
+    "13.01.2027, header=true",
+    "13.01.2027, date-order=dmy",
+    "2027-01-13, header=true",
+    "2027-01-13, date-order=ymd"
+  })
+  void refusesTimeRangeAfterFileHeadWithoutValues(String date, String option) {
+    PinnedInput input = pinFile("t.csv", "id,v\n1," + date + " 08:00+01:00\n", option);
     String head = "id,v\n" + "1234567890123,\n".repeat(20_000);
     assertThat(readUnsampled(input, head + "2," + date + " 08:00+02:00\n")).hasSize(20_001);
     assertInvalid(

@@ -42,6 +42,7 @@ public final class CsvCellConverter {
   private final TextFormat.@Nullable TextReason textReason;
   private final boolean isDeclared;
   private final boolean isInferredNumber;
+  private final boolean refusesTimeRanges;
   private final int decimalSeparator;
   private final Map<String, String> spellingsByText = new HashMap<>();
 
@@ -62,6 +63,11 @@ public final class CsvCellConverter {
     isDeclared = options.findType(column.name()).isPresent();
     isInferredNumber =
         !isDeclared && (formats.contains(ValueFormat.POINT) || formats.contains(ValueFormat.COMMA));
+    // If the file's sample excluded no format, it may have had no value with a certain offset.
+    refusesTimeRanges =
+        !isDeclared
+            && column.type().equals(SqlType.TIMESTAMPTZ)
+            && formats.equals(narrowFormats(options, column, delimiter, new ValueSample()));
     if (formats.size() > 1) {
       decimalSeparator = delimiter == ',' ? '.' : NO_SEPARATOR;
     } else {
@@ -228,12 +234,8 @@ public final class CsvCellConverter {
         : "column '%s' is ambiguous: '%s' %s".formatted(column.name(), text, reason);
   }
 
-  /** Any timestamp in the head of a file excludes either YMD or the other orders. */
   private boolean isUnexpectedTimeRange(String text) {
-    if (isDeclared
-        || !column.type().equals(SqlType.TIMESTAMPTZ)
-        || formats.size() == 1
-        || !formats.contains(ValueFormat.YMD)) {
+    if (!refusesTimeRanges) {
       return false;
     }
     Matcher match = TIME_RANGE_PATTERN.matcher(text);
