@@ -51,9 +51,11 @@ final class MergedOutput extends OutputHandle {
         addedOffsets.set(offset);
         decodedBytes += output.decodedBytes();
         for (Segment segment : segments) {
+          // Without keys, all segments of an object belong to the only partition.
+          int partition = segment.index() % partitionBytes.length;
           producerBytes[offset] += segment.length();
-          partitionBytes[segment.index()] += segment.length();
-          partitionRowCounts[segment.index()] += segment.rowCount();
+          partitionBytes[partition] += segment.length();
+          partitionRowCounts[partition] += segment.rowCount();
         }
       }
     }

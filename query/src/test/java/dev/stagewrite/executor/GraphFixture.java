@@ -29,6 +29,7 @@ import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.InputReport;
+import dev.stagewrite.plan.MergeStage;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
@@ -143,6 +144,14 @@ public final class GraphFixture {
                                 BatchDescription.of(scan.viewName(), BatchInput.of(List.of(file)))))
             .toList());
     return stages.size() - 1;
+  }
+
+  /** Adds the merge stage that the planner gives the last stage if it has thousands of batches. */
+  int addMergeStage() {
+    int producerStage = stages.size() - 1;
+    stages.add(MergeStage.createStage(stages.get(producerStage), producerStage));
+    scanBatches.add(List.of());
+    return producerStage + 1;
   }
 
   /** Opens a job that publishes the last stage. */

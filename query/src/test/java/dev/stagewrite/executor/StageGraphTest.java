@@ -67,6 +67,36 @@ class StageGraphTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void dividesMergedObjectsWithoutKeysThatHaveSeveralSegments() {
+    int numbers =
+        fixture.addStage(
+            "FROM a",
+            List.of(),
+            fixture.addInput("a", "SELECT range AS i, hash(range) AS v FROM range(800000)", 6));
+    int merge = fixture.addMergeStage();
+    int copy =
+        fixture.addStage("FROM x", List.of(), new ExchangeSource("x", numbers, ReadMode.SPLIT));
+    fixture.addStage(
+        "SELECT count(*) AS n, md5(string_agg(v::VARCHAR)) AS digest FROM y",
+        List.of(),
+        new ExchangeSource("y", copy, ReadMode.WHOLE));
+    Job job = fixture.openJob(new SizingSettings(1, 4_000_000L, 0, 1_000_000_000_000L), true);
+    try (BatchRunner runner = new BatchRunner(job, directory)) {
+      JobRunner.runBatches(runner, JobRunner.resolveBatches(job, numbers));
+      List<Integer> mergeIndexes = JobRunner.resolveBatches(job, merge);
+      JobRunner.runBatches(runner, mergeIndexes);
+
+      assertThat(mergeIndexes)
+          .map(index -> ExchangeOutput.of(job.findFragment(index, null).orElseThrow()))
+          .anyMatch(output -> output.indexCount() > 1);
+      assertThat(new StageResolver(job, () -> 7).resolveStage(copy))
+          .isGreaterThan(mergeIndexes.size());
+    }
+
+    fixture.finishAndCompare(job);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void keepsRowOrderThroughSplitAndWholeReads(boolean isAdaptive) {
