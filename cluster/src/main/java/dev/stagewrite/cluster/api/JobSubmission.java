@@ -57,6 +57,12 @@ public record JobSubmission(
     return new JobSubmission(query, true, InjectedFaults.NONE);
   }
 
+  /** Returns a copy with another {@code shouldCommit}. */
+  public JobSubmission withCommit(boolean value) {
+    return new JobSubmission(
+        query, value, faults, shouldRestart, priority, limits, submissionId, isResumeOnly);
+  }
+
   /** Returns a copy with another {@code shouldRestart}. */
   public JobSubmission withRestart(boolean value) {
     return new JobSubmission(

@@ -108,7 +108,8 @@ final class ScriptProgress {
     }
   }
 
-  private void readState() {
+  /** Reads what other runners have recorded. */
+  void readState() {
     StoredObject object = location == null ? null : store.getObject(location).orElse(null);
     if (object != null) {
       state = FORMAT.decodeRecord(object.content(), requireNonNull(location));

@@ -19,6 +19,7 @@ import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.StatementPlan;
 import dev.stagewrite.query.statement.WarehouseChange;
 import dev.stagewrite.sql.statement.StatementParser;
+import dev.stagewrite.sql.statement.TokenReader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -100,29 +101,54 @@ record StatementRunner(
     if (progress.hasFinished(number)) {
       return describeEarlierRun(number, progress.getState());
     }
-    StatementResult result = applyPlan(submission, plan, progress.getState().change());
+    StatementResult result = applyPlan(submission, plan, progress);
     progress.recordEnd(number, result.job());
     return result;
   }
 
-  /** {@code change} is the recorded one, which another runner of the script may have planned. */
   private StatementResult applyPlan(
-      SqlSubmission submission, StatementPlan plan, @Nullable WarehouseChange change) {
+      SqlSubmission submission, StatementPlan plan, ScriptProgress progress) {
+    // Another runner of the script may have planned the recorded change.
+    WarehouseChange change = progress.getState().change();
     if (change != null) {
       return StatementResult.ofMessage(change.applyChange(environment));
     }
     if (plan instanceof StatementPlan.RunJob job) {
-      return StatementResult.ofJob(
-          jobs.runJob(
-              JobSubmission.of(applyIncremental(submission, job.request()))
-                  .withRestart(submission.shouldRestart())
-                  .withPriority(submission.priority()),
-              listener));
+      return runJob(submission, job.request(), progress);
     }
     return StatementResult.ofMessage(
         plan instanceof StatementPlan.ChangeNothing nothing
             ? nothing.reason()
             : "An earlier run of the statement found nothing to change");
+  }
+
+  /**
+   * A job's id is stored in its table, so it protects nothing after another runner has reached a
+   * later DROP TABLE. Before one, the job therefore commits only if it was open while its statement
+   * was still unfinished: that DROP then ends it.
+   */
+  private StatementResult runJob(
+      SqlSubmission submission, QueryRequest request, ScriptProgress progress) {
+    int number = submission.statementNumber();
+    JobSubmission job =
+        JobSubmission.of(applyIncremental(submission, request))
+            .withRestart(submission.shouldRestart())
+            .withPriority(submission.priority());
+    if (submission.script().listStatements().stream()
+        .skip(number)
+        .noneMatch(sql -> new TokenReader(sql).skipPhrase("DROP TABLE"))) {
+      return StatementResult.ofJob(jobs.runJob(job, listener));
+    }
+    JobProgress staged = jobs.runJob(job.withCommit(false), listener);
+    if (staged.result() != null) {
+      return StatementResult.ofJob(staged);
+    }
+    progress.readState();
+    if (progress.hasFinished(number)) {
+      jobs.abortJob(job.toKey());
+      return describeEarlierRun(number, progress.getState());
+    }
+    return StatementResult.ofJob(jobs.runJob(job.toResumeOnly(), listener));
   }
 
   private static QueryRequest applyIncremental(SqlSubmission submission, QueryRequest job) {

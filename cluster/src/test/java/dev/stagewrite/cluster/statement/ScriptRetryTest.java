@@ -21,12 +21,15 @@ import dev.stagewrite.planner.PlanningEngineCache;
 import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.StatementPlan;
 import dev.stagewrite.query.statement.StatementPlanner;
+import dev.stagewrite.query.statement.WarehouseChange;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,19 +117,103 @@ class ScriptRetryTest extends StatementTestBase {
   void recordedDropSparesALaterTableOfThatName() {
     runSql("CREATE TABLE z.t AS SELECT 1 AS a");
     SqlRequest script = SqlRequest.of("drop", "DROP TABLE z.t");
-    try (PlanningEngineCache engines = new PlanningEngineCache()) {
-      new ScriptProgress(environment, script)
-          .recordStart(
-              1,
-              ((StatementPlan.ApplyChange)
-                      StatementPlanner.planStatement(environment, engines, script))
-                  .change());
-    }
+    recordDrop(script);
     runSql("DROP TABLE z.t; CREATE TABLE z.t AS SELECT 2 AS a");
 
     runScript(script);
 
     assertThat(selectRows("FROM z.t")).isEqualTo("[[2]]");
+  }
+
+  /** Before each request of the first runner in turn, a second runner completes the script. */
+  @Test
+  void pausedDropSparesTheTableThatAnotherRunnerCreated() {
+    for (int pauseIndex = 0; ; pauseIndex++) {
+      String name = "paused.t" + pauseIndex;
+      runSql("CREATE TABLE " + name + " AS SELECT 1 AS a");
+      Location table = getTable(name.replace('.', '/')).getLocation();
+      SqlRequest script =
+          SqlRequest.of(name, "DROP TABLE %s; CREATE TABLE %1$s AS SELECT 2 AS a".formatted(name));
+      WarehouseChange drop = recordDrop(script);
+      AtomicInteger remainingCount = new AtomicInteger(pauseIndex);
+      ObjectStore store =
+          createPausingStore(
+              // A delayed delete of the pointer loses no row, but needs repair.
+              (operation, location) ->
+                  operation != Operation.DELETE
+                      && location.uri().startsWith(table.uri())
+                      && remainingCount.getAndDecrement() == 0,
+              script);
+
+      drop.applyChange(environment.withStore(store));
+
+      if (remainingCount.get() >= 0) {
+        assertThat(pauseIndex).isGreaterThan(10);
+        return;
+      }
+      assertThat(selectRows("FROM " + name)).as(name).isEqualTo("[[2]]");
+    }
+  }
+
+  @Test
+  void pausedWriteDoesNotApplyAgainAfterAnotherRunnerDroppedItsTable() {
+    runSql("CREATE TABLE stale.t (a INTEGER)");
+    SqlRequest script =
+        SqlRequest.of(
+            "stale",
+            "INSERT INTO stale.t VALUES (1); DROP TABLE stale.t; CREATE TABLE stale.t (a INTEGER)");
+    AtomicBoolean isRecorded = new AtomicBoolean();
+    AtomicBoolean hasPaused = new AtomicBoolean();
+    ObjectStore store =
+        createPausingStore(
+            (operation, location) -> {
+              if (location.uri().contains("/_scripts/")) {
+                isRecorded.compareAndSet(false, operation == Operation.PUT);
+                return false;
+              }
+              return isRecorded.get() && !hasPaused.getAndSet(true);
+            },
+            script);
+
+    try (InProcessCluster paused =
+        new InProcessCluster(
+            environment.withStore(store),
+            WorkerSettings.of("paused", 1, directory.resolve("scratch")))) {
+      paused.getStatements().runScript(SqlSubmission.of(script), state -> {});
+    }
+
+    assertThat(hasPaused).isTrue();
+    assertThat(selectRows("FROM stale.t")).isEqualTo("[]");
+  }
+
+  /** Returns a store that runs all of {@code script} before a request that satisfies the filter. */
+  private static ObjectStore createPausingStore(
+      BiPredicate<Operation, Location> filter, SqlRequest script) {
+    return new InterceptingObjectStore() {
+      @Override
+      protected <T> T intercept(
+          Operation operation, Location location, Function<ObjectStore, T> request) {
+        synchronized (this) {
+          if (filter.test(operation, location)) {
+            runScript(script);
+          }
+        }
+        return request.apply(environment.store());
+      }
+    };
+  }
+
+  /** Records the start of the first statement of {@code script}, which is a DROP. */
+  private static WarehouseChange recordDrop(SqlRequest script) {
+    try (PlanningEngineCache engines = new PlanningEngineCache()) {
+      SqlRequest statement = script.selectStatement(1, script.listStatements().get(0));
+      WarehouseChange change =
+          ((StatementPlan.ApplyChange)
+                  StatementPlanner.planStatement(environment, engines, statement))
+              .change();
+      new ScriptProgress(environment, script).recordStart(1, change);
+      return change;
+    }
   }
 
   @Test

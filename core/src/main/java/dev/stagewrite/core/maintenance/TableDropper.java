@@ -26,8 +26,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,24 +91,10 @@ public final class TableDropper {
     Deleter deleter = new Deleter(store, isDryRun);
     Set<Location> unknownLocations = new ConcurrentSkipListSet<>();
     if (isDryRun) {
-      deleteObjects(deleter, unknownLocations);
+      deleteObjects(deleter, unknownLocations, () -> true);
     } else {
-      store.putObject(
-          layout.getDropMarker(), Payload.of(new byte[0]).withReserveAccess(), WriteCondition.NONE);
-      // A job that opened before the marker existed can write until its state is deleted.
-      boolean hasAbortedJob;
-      boolean hasTombstone = false;
-      do {
-        lister.awaitFreshListings();
-        // An abort rewrites a state, which a listing can omit until after the next wait.
-        hasAbortedJob = endJobs();
-        if (!hasTombstone) {
-          // Only one more update can land: that of a writer which read the head before the marker.
-          Tombstone.advanceNumber(table, findLastNumber());
-          hasTombstone = true;
-        }
-      } while (deleteObjects(deleter, unknownLocations) || hasAbortedJob);
-      deleteMarker();
+      createMarker();
+      finishDrop(deleter, unknownLocations);
     }
     GarbageReport report = deleter.createReport(List.of(), List.of(), List.of());
     return new DropReport(
@@ -116,12 +104,79 @@ public final class TableDropper {
         unknownLocations.stream().limit(REPORTED_LOCATION_LIMIT).toList());
   }
 
+  /**
+   * Drops the table if it has {@code uuid}, or finishes a drop that has started. A call that pauses
+   * while another finishes the drop spares a later table at the location.
+   */
+  public void dropTableWithUuid(@Nullable String uuid) {
+    if (!hasMarker()) {
+      if (findUuid().filter(found -> found.equals(uuid)).isEmpty()) {
+        return;
+      }
+      checkLinks();
+      if (createMarker() && findUuid().filter(found -> !found.equals(uuid)).isPresent()) {
+        checkFailures(store.deleteObjects(List.of(layout.getDropMarker())));
+        return;
+      }
+    }
+    finishDrop(new Deleter(store, /* isDryRun= */ false), new ConcurrentSkipListSet<>());
+  }
+
+  private Optional<String> findUuid() {
+    return table.findHead().map(head -> head.metadata().uuid());
+  }
+
+  /** Returns false if the marker existed. */
+  private boolean createMarker() {
+    return store
+        .putObject(
+            layout.getDropMarker(),
+            Payload.of(new byte[0]).withReserveAccess(),
+            WriteCondition.IF_ABSENT)
+        .isPresent();
+  }
+
+  private boolean hasMarker() {
+    return store.headObject(layout.getDropMarker()).isPresent();
+  }
+
+  /**
+   * Without the marker, another process has finished the drop, and what was just listed may belong
+   * to a later table. So the marker is read between each listing and the change that follows it.
+   */
+  private void finishDrop(Deleter deleter, Set<Location> unknownLocations) {
+    // A job that opened before the marker existed can write until its state is deleted.
+    boolean hasAbortedJob;
+    boolean hasTombstone = false;
+    do {
+      lister.awaitFreshListings();
+      List<String> jobIds = listJobIds();
+      if (!hasMarker()) {
+        return;
+      }
+      // An abort rewrites a state, which a listing can omit until after the next wait.
+      hasAbortedJob = endJobs(jobIds);
+      if (!hasTombstone) {
+        // Only one more update can land: that of a writer which read the head before the marker.
+        long lastNumber = findLastNumber();
+        if (!hasMarker()) {
+          return;
+        }
+        Tombstone.advanceNumber(table, lastNumber);
+        hasTombstone = true;
+      }
+    } while (deleteObjects(deleter, unknownLocations, this::hasMarker) || hasAbortedJob);
+    if (hasMarker()) {
+      deleteMarker();
+    }
+  }
+
   /** Another engine's table has metadata files with the same names, but none of these objects. */
   private void checkTable() {
     Optional<String> pointerValue = findPointerValue();
     pointerValue.ifPresent(value -> WriterVersion.checkPointerValue(table.getLocation(), value));
     if (pointerValue.isEmpty()
-        && store.headObject(layout.getDropMarker()).isEmpty()
+        && !hasMarker()
         && store.headObject(layout.getPointerRecord(1)).isEmpty()) {
       lister.awaitFreshListings();
       // The drop of an earlier release leaves the metadata files that have a writer version.
@@ -159,9 +214,7 @@ public final class TableDropper {
     }
     Optional<Location> recorded = table.findRecordedLocation();
     // An interrupted drop has passed this check and deleted the pointer.
-    if (recorded
-        .map(layout::isRoot)
-        .orElseGet(() -> store.headObject(layout.getDropMarker()).isPresent())) {
+    if (recorded.map(layout::isRoot).orElseGet(this::hasMarker)) {
       return;
     }
     String origin =
@@ -176,13 +229,13 @@ public final class TableDropper {
   }
 
   /** Returns whether it aborted a job. */
-  private boolean endJobs() {
+  private boolean endJobs(List<String> jobIds) {
     AtomicBoolean hasAbortedJob = new AtomicBoolean();
     table
         .getEnvironment()
         .parallelism()
         .forEach(
-            listJobIds(),
+            jobIds,
             jobId -> {
               try {
                 JobStateMachine stateMachine = new JobStateMachine(table, jobId);
@@ -208,9 +261,14 @@ public final class TableDropper {
 
   /**
    * Deletes the pointer, files, records and states in that order, and returns whether it found any.
+   * It deletes only what it found before {@code mayDelete} held.
    */
-  private boolean deleteObjects(Deleter deleter, Set<Location> unknownLocations) {
+  private boolean deleteObjects(
+      Deleter deleter, Set<Location> unknownLocations, BooleanSupplier mayDelete) {
     List<ObjectInfo> pointer = store.headObject(layout.getPointer()).stream().toList();
+    if (!mayDelete.getAsBoolean()) {
+      return false;
+    }
     AtomicBoolean hasFoundObject = new AtomicBoolean(!pointer.isEmpty());
     deleter.deleteObjects(pointer);
     checkFailures(deleter.createReport(List.of(), List.of(), List.of()).failures());
@@ -230,15 +288,15 @@ public final class TableDropper {
             }
             List<ObjectInfo> deletedObjects =
                 ForeignMetadata.excludeFiles(table, ownObjects, unknownLocations);
-            if (!deletedObjects.isEmpty()) {
+            if (!deletedObjects.isEmpty() && mayDelete.getAsBoolean()) {
               hasFoundObject.set(true);
+              deleter.deleteObjects(deletedObjects);
             }
-            deleter.deleteObjects(deletedObjects);
           });
-      table
-          .getEnvironment()
-          .parallelism()
-          .forEach(store.listIncompleteUploads(prefix), deleter::abortUpload);
+      List<ObjectStore.IncompleteUpload> uploads = store.listIncompleteUploads(prefix);
+      if (!uploads.isEmpty() && mayDelete.getAsBoolean()) {
+        table.getEnvironment().parallelism().forEach(uploads, deleter::abortUpload);
+      }
       checkFailures(deleter.createReport(List.of(), List.of(), List.of()).failures());
     }
     return hasFoundObject.get();

@@ -44,11 +44,7 @@ public record WarehouseChange(
   /** Applies the change unless it was applied before, and returns its description. */
   public String applyChange(Environment environment) {
     if (definition == null) {
-      Table table = Table.at(environment, location);
-      if (isBeingDropped(table)
-          || (expectedVersion != null && expectedVersion.equals(findUuid(table)))) {
-        new TableDropper(table).dropTable(/* isDryRun= */ false);
-      }
+      new TableDropper(Table.at(environment, location)).dropTableWithUuid(expectedVersion);
     } else {
       ObjectStore store = environment.store();
       Payload record = Payload.of(Definition.FORMAT.encodeRecord(definition));
