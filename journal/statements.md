@@ -35,3 +35,15 @@ The coordinator keeps nothing that a successor needs.
 
 Progress is recorded before and after each write. The record of a `DROP` has the table's UUID, so that a retry cannot drop a later table of that name.
 `ScriptRetryTest` fails each write of the record once before it applies, and once after.
+
+A process can pause between its record and its effect, while another completes the script. Two such cases were reproduced, and both runners reported success:
+
+- `DROP TABLE t; CREATE TABLE t AS ...` lost the new table, because the paused drop listed the location again. Checking the UUID once was not enough.
+  A drop now reads its marker between each listing and the delete. A delete of the pointer that is itself delayed still needs `repair`.
+- `INSERT INTO t ...; DROP TABLE t; CREATE TABLE t ...` inserted twice, because the job's id was dropped with its table. A write before a `DROP TABLE` now stages,
+  reads the progress again, and commits by a submission that cannot plan. Other writes keep the fast commit.
+
+## Macros keep the text of their arguments
+
+Printing the arguments' trees lost their quotes, so `f((FROM "B".t))` read `b.t`. Only the body is printed. Parentheses do not hide an expression from DuckDB's binder:
+`ORDER BY one()` sorted by the first column. Such an expansion is wrapped in `coalesce`. Wrapping all of them would hide literals and equalities from the rewrite rules.

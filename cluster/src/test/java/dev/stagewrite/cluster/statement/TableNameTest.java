@@ -47,6 +47,9 @@ class TableNameTest extends StatementTestBase {
         CREATE TABLE day AS SELECT 4 AS id;
         CREATE VIEW a.total AS SELECT sum(id) AS id FROM a.lines JOIN day USING (id) UNION ALL FROM b.lines;
         CREATE MACRO a.tax(amount, rate := 19) AS round(amount * rate / 100, 2);
+        CREATE MACRO b.same(x) AS x;
+        CREATE MACRO b.one() AS 1;
+        CREATE TABLE "B".lines AS SELECT 5 AS id;
         CREATE MACRO gross(line) AS line.amount + a.tax(line.amount)
         """);
     new VersionManager(getTable("a/lines")).createTag("first", 1L, false);
@@ -73,7 +76,14 @@ class TableNameTest extends StatementTestBase {
       DESCRIBE a.total                                                                     | [[id, HUGEINT, YES, null, null, null]]
       SELECT a.tax(a.tax(1.50, rate := 1500), 15), gross({'amount': id}) FROM day          | [[3.38, 4.76]]
       SHOW TABLES FROM a                                                                   | [[a, lines, TABLE], [a, total, VIEW]]
-      SHOW MACROS                                                                          | [[a, tax, MACRO], [default, gross, MACRO]]
+      SHOW MACROS                                                                          | [[a, tax, MACRO], [b, one, MACRO], [b, same, MACRO], [default, gross, MACRO]]
+      SELECT b.same((FROM "B".lines)), b.same(x => (FROM B.lines)), b.same(x:=-1)          | [[5, 2, -1]]
+      SELECT id FROM a.lines ORDER BY b.one() DESC, id                                     | [[1], [2]]
+      SELECT count(*), b.one() FROM a.lines GROUP BY b.one()                               | [[2, 1]]
+      SELECT DISTINCT ON (b.same(1)) id FROM a.lines ORDER BY id                           | [[1]]
+      SELECT -id AS id FROM a.lines ORDER BY b.same(id)                                    | [[-1], [-2]]
+      SELECT id FROM (SELECT b.same(id), 7 AS id FROM day)                                 | [[7]]
+      SELECT 'a' IN b.same('abc'), 2 IN b.same([1, 2])                                     | [[true, true]]
       """)
   void resolvesName(String sql, String expectedRows) {
     assertThat(selectRows(sql)).isEqualTo(expectedRows);
@@ -98,7 +108,7 @@ class TableNameTest extends StatementTestBase {
       CREATE OR REPLACE VIEW a.total AS FROM a.total                           | refers to itself
       CREATE MACRO a.round(x) AS x                                             | one of DuckDB's functions
       CREATE MACRO a.free(x) AS x + id                                         | "id"
-      SELECT a.tax(1, 2, 3)                                                    | one argument for each
+      SELECT a.tax(1, 2, 3)                                                    | A call of macro a.tax must have one argument for each
       """)
   void refusesName(String sql, String expectedMessage) {
     assertRefused(sql, expectedMessage);

@@ -60,8 +60,7 @@ record VersionClause(Environment environment, Engine engine, QualifiedName name,
                 row -> row.getString(1));
     if (values.size() != 1) {
       throw StagewriteException.ofInvalidInput(
-          "The AT clause of table %s has the value %s; expected a constant other than NULL",
-          name, expression);
+          "The AT clause of table %s must be a constant other than NULL", name);
     }
     return values.get(0);
   }

@@ -8,6 +8,7 @@ import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.NodeMapper;
 import dev.stagewrite.sql.syntax.Query;
+import dev.stagewrite.sql.syntax.QueryBody;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A SQL macro: an expression in which arguments replace parameters. It is expanded in the text, so
@@ -29,6 +31,7 @@ import java.util.stream.Collectors;
  */
 public record Macro(
     List<String> parameters, Map<String, SqlExpression> defaults, SqlExpression body) {
+  private static final String MARKER_PREFIX = "stagewrite_argument_";
 
   /** Parses {@code (parameters) AS expression}. {@code finder} returns the macros that it calls. */
   public static Macro parse(
@@ -100,6 +103,7 @@ public record Macro(
             .map(SqlExpression.Call::getName)
             .collect(Collectors.toSet());
     List<Token> tokens = SqlLexer.listTokens(sql);
+    Set<String> keyFunctions = listKeyFunctions(query);
     List<DottedName> names = DottedName.listNames(tokens);
     String expanded = sql;
     // From the end, so that earlier offsets stay valid and the arguments are expanded first.
@@ -112,42 +116,108 @@ public record Macro(
               && functionNames.contains(SqlTypes.foldName(qualifiedName.getName()));
       Optional<Macro> macro = isCall ? finder.apply(qualifiedName) : Optional.empty();
       if (macro.isPresent()) {
-        expanded = macro.get().expandCall(engine, expanded, name);
+        expanded =
+            macro
+                .get()
+                .expandCall(
+                    engine,
+                    expanded,
+                    name,
+                    keyFunctions.contains(SqlTypes.foldName(qualifiedName.getName())));
       }
     }
     return expanded;
   }
 
-  private String expandCall(Engine engine, String sql, DottedName name) {
+  /** Returns the names of the functions whose call is a whole key of a sort or a grouping. */
+  private static Set<String> listKeyFunctions(Query query) {
+    return Stream.concat(
+            query.findNodes(Query.class).stream().flatMap(node -> node.listSortKeys().stream()),
+            query.findNodes(QueryBody.Select.class).stream()
+                .flatMap(select -> select.groupBy().keys().stream()))
+        .filter(SqlExpression.Call.class::isInstance)
+        .map(key -> ((SqlExpression.Call) key).getName())
+        .collect(Collectors.toSet());
+  }
+
+  /** Errors have only the macro's name, because the read token must not see the arguments. */
+  private String expandCall(Engine engine, String sql, DottedName name, boolean mayBeKey) {
     List<Token> tokens = SqlLexer.listTokens(sql);
-    Token last =
-        new TokenReader(sql, tokens.subList(name.getEndIndex(), tokens.size()))
-            .findClosingParenthesis();
+    List<Token> rest = tokens.subList(name.getEndIndex(), tokens.size());
+    Token last = new TokenReader(sql, rest).findClosingParenthesis();
     String text = sql.substring(name.getFirst().start(), last.end());
+    String macroName = String.join(".", name.getPath());
     if (!(new ClauseParser(engine).parseExpression(new TokenReader(text))
             instanceof SqlExpression.Call call)
         || call.isDistinct()
         || !call.orderKeys().isEmpty()) {
-      throw StagewriteException.ofInvalidInput("The macro call %s must have only arguments", text);
+      throw StagewriteException.ofInvalidInput(
+          "A call of macro %s must have only arguments", macroName);
     }
-    Map<String, SqlExpression> arguments = bindArguments(call, text);
-    checkLambdas(arguments, text);
-    SqlExpression expansion =
-        NodeMapper.transformTree(
-            body,
-            node ->
-                node instanceof SqlExpression.ColumnReference reference
-                    ? replaceParameter(reference, arguments)
-                    : node);
+    Map<String, SqlExpression> arguments = bindArguments(call.arguments(), macroName);
+    checkLambdas(arguments, macroName);
+    SqlExpression expansion = replaceParameters(arguments);
+    // In parentheses alone, a column would keep its name, a key that is an integer would be a
+    // position, and IN would take the value for a list of one.
+    boolean needsCall =
+        expansion instanceof SqlExpression.ColumnReference
+            || (mayBeKey && expansion instanceof SqlExpression.Literal)
+            || tokens.get(name.startIndex() - 1).matches("IN");
     return new TextEdits(sql)
         .replaceTokens(
-            name.getFirst(), last, "(" + SyntaxPrinter.formatExpression(engine, expansion) + ")")
+            name.getFirst(),
+            last,
+            (needsCall ? " coalesce(" : "(")
+                + formatBody(engine, call, new TokenReader(sql, rest), macroName)
+                + ")")
         .applyEdits();
   }
 
-  private Map<String, SqlExpression> bindArguments(SqlExpression.Call call, String text) {
+  /**
+   * Returns the body with the text of each argument of {@code call}, whose parentheses {@code
+   * reader} is at. A tree would not tell which names of tables were quoted.
+   */
+  private String formatBody(
+      Engine engine, SqlExpression.Call call, TokenReader reader, String macroName) {
+    List<Item> markers = new ArrayList<>();
+    Map<String, String> textsByMarker = new HashMap<>();
+    for (TokenReader element : reader.readParentheses().readElements()) {
+      String alias = call.arguments().get(markers.size()).alias();
+      if (!alias.isEmpty()) {
+        element.readName();
+        if (!element.skipPhrase(": =")) {
+          element.requirePhrase("= >");
+        }
+      }
+      String marker = MARKER_PREFIX + markers.size();
+      markers.add(new Item(alias, new SqlExpression.ColumnReference(marker)));
+      textsByMarker.put(marker, "(" + element.readText() + ")");
+    }
+    String text =
+        SyntaxPrinter.formatExpression(
+            engine, replaceParameters(bindArguments(markers, macroName)));
+    TextEdits edits = new TextEdits(text);
+    for (Token token : SqlLexer.listTokens(text)) {
+      String argument = token.isName() ? textsByMarker.get(token.getName()) : null;
+      if (argument != null) {
+        edits.replaceTokens(token, token, argument);
+      }
+    }
+    return edits.applyEdits();
+  }
+
+  private SqlExpression replaceParameters(Map<String, SqlExpression> arguments) {
+    return NodeMapper.transformTree(
+        body,
+        node ->
+            node instanceof SqlExpression.ColumnReference reference
+                ? replaceParameter(reference, arguments)
+                : node);
+  }
+
+  private Map<String, SqlExpression> bindArguments(List<Item> items, String macroName) {
     Map<String, SqlExpression> arguments = new HashMap<>();
-    for (Item argument : call.arguments()) {
+    for (Item argument : items) {
       String name =
           argument.alias().isEmpty() && arguments.size() < parameters.size()
               ? parameters.get(arguments.size())
@@ -156,30 +226,31 @@ public record Macro(
           name,
           argument.expression(),
           (first, second) -> {
-            throw createArgumentFailure(text);
+            throw createArgumentFailure(macroName);
           });
     }
     defaults.forEach(arguments::putIfAbsent);
     if (!arguments.keySet().equals(Set.copyOf(parameters))) {
-      throw createArgumentFailure(text);
+      throw createArgumentFailure(macroName);
     }
     return arguments;
   }
 
-  private StagewriteException createArgumentFailure(String text) {
+  private StagewriteException createArgumentFailure(String macroName) {
     return StagewriteException.ofInvalidInput(
-        "The macro call %s must have one argument for each of the parameters %s", text, parameters);
+        "A call of macro %s must have one argument for each of the parameters %s",
+        macroName, parameters);
   }
 
   /** A lambda of the body must hide neither a parameter nor a name in an argument. */
-  private void checkLambdas(Map<String, SqlExpression> arguments, String text) {
+  private void checkLambdas(Map<String, SqlExpression> arguments, String macroName) {
     Set<String> names = new HashSet<>(parameters);
     arguments.values().forEach(argument -> names.addAll(listNames(argument)));
     for (SqlExpression.Lambda lambda : body.findNodes(SqlExpression.Lambda.class)) {
       if (lambda.hasKeyword() && !Collections.disjoint(names, listNames(lambda.parameters()))) {
         throw StagewriteException.ofInvalidInput(
-            "In the macro call %s, the lambda parameters %s would hide another name. Qualify the column, or rename them",
-            text, listNames(lambda.parameters()));
+            "In a call of macro %s, the lambda parameters %s would hide another name. Qualify the column, or rename them",
+            macroName, listNames(lambda.parameters()));
       }
     }
   }
