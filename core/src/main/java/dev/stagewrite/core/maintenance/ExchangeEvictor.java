@@ -1,5 +1,6 @@
 package dev.stagewrite.core.maintenance;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.CachedCopy;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.job.Job;
@@ -18,7 +19,10 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves the exchange objects of a worker's disk to the store, when the worker leaves or its batches
@@ -26,6 +30,8 @@ import java.util.function.Consumer;
  * name, so a reader finds it without a hint. Thread-safe, also across the processes of a worker.
  */
 public record ExchangeEvictor(Environment environment, ExchangeDirectory directory) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeEvictor.class);
+
   /** Enough to fill a 10 Gbit/s link at the 150 MB/s of one S3 connection. */
   private static final int UPLOAD_CONCURRENCY = 8;
 
@@ -78,20 +84,20 @@ public record ExchangeEvictor(Environment environment, ExchangeDirectory directo
    * @param listener gets the key of each object in the store, including those of earlier uploads
    */
   public void uploadObjects(Consumer<Location> listener) {
-    for (Map.Entry<ExchangeDirectory.Owner, Path> stage :
-        listStages(Comparator.comparingInt(owner -> -owner.stageIndex()))) {
-      if (isNeeded(stage.getKey())) {
-        runWithLock(
-            stage.getValue(),
-            () ->
-                forEachObject(
-                    stage.getValue(),
-                    object -> {
-                      if (uploadObject(stage.getKey(), object)) {
-                        listener.accept(CachedCopy.getStoredLocation(object.location()));
-                      }
-                    }));
-      }
+    forEachStage(
+        Comparator.comparingInt(owner -> -owner.stageIndex()),
+        (owner, path) -> uploadStage(owner, path, listener));
+  }
+
+  private void uploadStage(ExchangeDirectory.Owner owner, Path path, Consumer<Location> listener) {
+    if (isNeeded(owner)) {
+      forEachObject(
+          path,
+          object -> {
+            if (uploadObject(owner, object)) {
+              listener.accept(CachedCopy.getStoredLocation(object.location()));
+            }
+          });
     }
   }
 
@@ -103,10 +109,10 @@ public record ExchangeEvictor(Environment environment, ExchangeDirectory directo
     if (directory.hasReservedSpace()) {
       return;
     }
-    List<Map.Entry<ExchangeDirectory.Owner, Path>> stages =
-        listStages(Comparator.comparingInt(ExchangeDirectory.Owner::stageIndex));
-    stages.forEach(stage -> evictStage(stage.getKey(), stage.getValue(), false));
-    stages.forEach(stage -> evictStage(stage.getKey(), stage.getValue(), true));
+    Comparator<ExchangeDirectory.Owner> order =
+        Comparator.comparingInt(ExchangeDirectory.Owner::stageIndex);
+    forEachStage(order, (owner, path) -> evictStage(owner, path, false));
+    forEachStage(order, (owner, path) -> evictStage(owner, path, true));
   }
 
   private void evictStage(ExchangeDirectory.Owner owner, Path path, boolean mayUpload) {
@@ -115,26 +121,24 @@ public record ExchangeEvictor(Environment environment, ExchangeDirectory directo
       return;
     }
     boolean isNeeded = isNeeded(owner);
-    runWithLock(
+    forEachObject(
         path,
-        () ->
-            forEachObject(
-                path,
-                object -> {
-                  if (!directory.hasReservedSpace()
-                      && (!isNeeded
-                          || object.isStored()
-                          || (mayUpload && uploadObject(owner, object)))) {
-                    directory.deleteFile(object);
-                  }
-                }));
+        object -> {
+          if (!directory.hasReservedSpace()
+              && (!isNeeded || object.isStored() || (mayUpload && uploadObject(owner, object)))) {
+            directory.deleteFile(object);
+          }
+        });
   }
 
   private void forEachObject(Path path, Consumer<ExchangeDirectory.LocalObject> action) {
-    environment
-        .parallelism()
-        .limitTo(UPLOAD_CONCURRENCY)
-        .forEach(directory.listObjects(path), action);
+    runWithLock(
+        path,
+        () ->
+            environment
+                .parallelism()
+                .limitTo(UPLOAD_CONCURRENCY)
+                .forEach(directory.listObjects(path), action));
   }
 
   /** Returns whether the store has the object afterwards. */
@@ -143,14 +147,24 @@ public record ExchangeEvictor(Environment environment, ExchangeDirectory directo
     return object.isStored() || directory.uploadFile(getTable(owner).getStore(), object);
   }
 
-  private List<Map.Entry<ExchangeDirectory.Owner, Path>> listStages(
-      Comparator<ExchangeDirectory.Owner> order) {
+  /** Skips a stage whose requests fail, because the other stages may belong to other jobs. */
+  private void forEachStage(
+      Comparator<ExchangeDirectory.Owner> order, BiConsumer<ExchangeDirectory.Owner, Path> action) {
+    List<Map.Entry<ExchangeDirectory.Owner, Path>> stages;
     try {
-      return directory.listStages().entrySet().stream()
-          .sorted(Map.Entry.comparingByKey(order))
-          .toList();
+      stages =
+          directory.listStages().entrySet().stream()
+              .sorted(Map.Entry.comparingByKey(order))
+              .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    for (Map.Entry<ExchangeDirectory.Owner, Path> stage : stages) {
+      try {
+        action.accept(stage.getKey(), stage.getValue());
+      } catch (StagewriteException e) {
+        LOGGER.warn("Cannot move the exchange data of {}: {}", stage.getKey(), e.getMessage());
+      }
     }
   }
 
