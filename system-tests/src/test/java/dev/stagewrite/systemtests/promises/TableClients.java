@@ -104,6 +104,8 @@ final class TableClients {
       assertThat(
               coordinator.explainQuery(createRequest(specifyFirstJob(query))).stages().stream()
                   .map(StageSummary::description)
+                  // Any exchange whose estimate is large gets an optional merge stage.
+                  .filter(description -> !description.startsWith("merge the exchange"))
                   .collect(Collectors.joining(" | ")))
           .as("the stages of query %s on dataset %s", query, getDataset())
           .matches(query.stagesPattern + "( [|] (sort and )?write the rows[^|]*)?");
