@@ -94,6 +94,7 @@ class RowStatementTest {
           MERGE INTO stagewrite_target AS t USING (VALUES (5, 0), (5, 1)) s(id, n) ON t.id = s.id WHEN MATCHED AND n = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = n | DATA_ERROR | updates it to id=5. Reduce
           MERGE INTO stagewrite_target AS t USING s ON t.id = s.id WHEN NOT MATCHED AND s.id = 333 THEN ERROR concat('unknown ', s.id) | DATA_ERROR | unknown 333
           MERGE INTO stagewrite_target AS t USING s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id) VALUES (t.id) | INVALID_INPUT | "t"
+          MERGE INTO stagewrite_target AS t USING (SELECT id FROM s) note ON t.id = note.id WHEN NOT MATCHED THEN INSERT (note) VALUES (note::VARCHAR) | INVALID_INPUT | 'note' in a NOT MATCHED clause
           """)
   void failureNamesNothingGeneratedAndChangesNoRow(
       String sql, ErrorCode code, String expectedMessage) {

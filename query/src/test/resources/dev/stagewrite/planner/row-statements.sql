@@ -23,3 +23,8 @@ MERGE INTO stagewrite_target AS t USING s JOIN (VALUES (7), (11)) v(n) ON s.id %
 MERGE INTO stagewrite_target AS t USING (SELECT 0 AS id WHERE false) s ON t.id = s.id WHEN NOT MATCHED BY SOURCE AND day = '2027-01-03' THEN DELETE;
 TRUNCATE stagewrite_target;
 MERGE INTO stagewrite_target AS t USING s ON t.id = s.id WHEN NOT MATCHED THEN INSERT;
+MERGE INTO stagewrite_target AS t USING (SELECT id + 1000 AS id, {'note': note, 'amount': id} AS t FROM s) s ON t.id = s.id
+  WHEN NOT MATCHED AND t.amount % 2 = 0 THEN INSERT (id, note) VALUES (id, t.note);
+MERGE INTO stagewrite_target AS t USING (SELECT id::DOUBLE AS id, [-1] AS legs FROM s WHERE id % 2 = 0) route USING (id)
+  WHEN NOT MATCHED THEN INSERT (id) VALUES (id)
+  WHEN NOT MATCHED BY SOURCE THEN UPDATE SET note = concat(id, ' ', route.legs[1]);

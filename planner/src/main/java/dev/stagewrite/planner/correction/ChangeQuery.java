@@ -1,6 +1,5 @@
 package dev.stagewrite.planner.correction;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
@@ -33,8 +32,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataColumns;
@@ -49,8 +48,6 @@ public final class ChangeQuery {
   private static final String HAS_SOURCE = "stagewrite_has_source";
   private static final String CHANGE = "stagewrite_change";
   private static final String PLAIN_SELECT = "SELECT 1";
-  private static final Pattern AMBIGUITY_PATTERN =
-      Pattern.compile("Ambiguous reference to column name \"(.*?)\" \\(use");
 
   private final Engine engine;
   private final String text;
@@ -117,8 +114,7 @@ public final class ChangeQuery {
     Stream.of(inputs, otherSources)
         .forEach(
             sources -> sources.forEach((name, input) -> schemas.put(name, input.getColumns())));
-    boolean hasLineage =
-        writesRows && RowLineage.isInColumns(requireNonNull(schemas.get(BaseVersion.INPUT_NAME)));
+    List<Column> baseColumns = requireNonNull(schemas.get(BaseVersion.INPUT_NAME));
     return SelectStatement.parse(
         engine,
         AnalysisContext.useEmptyTables(
@@ -127,7 +123,7 @@ public final class ChangeQuery {
             schemas,
             unused -> {
               validateText();
-              return formatSelect(hasLineage);
+              return formatSelect(baseColumns);
             }));
   }
 
@@ -142,15 +138,26 @@ public final class ChangeQuery {
     }
   }
 
-  private String formatSelect(boolean hasLineage) {
+  private String formatSelect(List<Column> baseColumns) {
     String withClause =
         removeSuffix(
             SyntaxPrinter.formatQuery(engine, createSelect(null).withCtes(statement.ctes())));
-    ClauseValues values = createValues(withClause);
+    List<Column> sourceColumns =
+        source == null || statement.kind() != RowChange.Kind.MERGE
+            ? List.of()
+            : engine.describeQuery(withClause + "SELECT * FROM " + formatSource());
+    ClauseValues values = createValues(sourceColumns);
+    Map<Match, UnaryOperator<List<String>>> qualifiers =
+        createQualifiers(withClause, baseColumns, sourceColumns);
     Map<Clause, List<String>> rows = new HashMap<>();
     statement.clauses().stream()
         .filter(ClauseValues::isWriting)
-        .forEach(clause -> rows.put(clause, values.formatValues(clause)));
+        .forEach(
+            clause ->
+                rows.put(
+                    clause,
+                    requireNonNull(qualifiers.get(clause.match()))
+                        .apply(values.formatValues(clause))));
     StringJoiner innerItems = new StringJoiner(", ");
     innerItems.add(target + "." + ChangeColumns.FILE_ID).add(target + "." + ChangeColumns.POSITION);
     StringJoiner items = new StringJoiner(", ");
@@ -173,20 +180,24 @@ public final class ChangeQuery {
       }
       items.add(value + " AS " + Sql.quoteIdentifier(columns.get(index).name()));
     }
-    if (hasLineage) {
+    if (writesRows && RowLineage.isInColumns(baseColumns)) {
       innerItems.add(RowLineage.formatRowId(target + ".") + " AS stagewrite_row_id");
       items.add("stagewrite_row_id AS " + MetadataColumns.ROW_ID.name());
     }
-    return qualifyColumns(
-        values,
-        "%sSELECT %s FROM (SELECT %s, CASE".formatted(withClause, items, innerItems),
+    String clauses =
         statement.clauses().stream()
-            .map(clause -> formatClause(clause, formatChange(rows.get(clause), packedIndexes)))
-            .collect(Collectors.toList()),
-        " END AS %1$s FROM %2$s) WHERE %1$s IS NOT NULL".formatted(CHANGE, formatTables()));
+            .map(
+                clause ->
+                    formatClause(
+                        clause,
+                        requireNonNull(qualifiers.get(clause.match())),
+                        formatChange(rows.get(clause), packedIndexes)))
+            .collect(Collectors.joining());
+    return "%sSELECT %s FROM (SELECT %s, CASE%s END AS %s FROM %s) WHERE %s IS NOT NULL"
+        .formatted(withClause, items, innerItems, clauses, CHANGE, formatTables(), CHANGE);
   }
 
-  private ClauseValues createValues(String withClause) {
+  private ClauseValues createValues(List<Column> sourceColumns) {
     String sourceName =
         source == null || statement.kind() != RowChange.Kind.MERGE ? "" : source.getName();
     return new ClauseValues(
@@ -194,9 +205,34 @@ public final class ChangeQuery {
         schema,
         statement.target().getName(),
         sourceName,
-        sourceName.isEmpty()
-            ? List.of()
-            : engine.describeQuery(withClause + "SELECT * FROM " + formatSource()));
+        sourceName.isEmpty() ? List.of() : sourceColumns);
+  }
+
+  /** Returns, for each kind of clause, the function that keeps its expressions in their scope. */
+  private Map<Match, UnaryOperator<List<String>>> createQualifiers(
+      String withClause, List<Column> baseColumns, List<Column> sourceColumns) {
+    if (source == null) {
+      return Map.of(Match.MATCHED, UnaryOperator.identity());
+    }
+    ClauseScope.Side targetSide =
+        new ClauseScope.Side(
+            BaseVersion.INPUT_NAME + " AS " + target,
+            List.of(statement.target().getName()),
+            baseColumns);
+    ClauseScope.Side sourceSide =
+        new ClauseScope.Side(
+            formatSource(),
+            source.alias().isEmpty()
+                ? source.listTables().stream().map(FromItem::getName).toList()
+                : List.of(source.alias()),
+            sourceColumns);
+    return Map.of(
+        Match.MATCHED,
+        UnaryOperator.identity(),
+        Match.NOT_MATCHED_BY_TARGET,
+        new ClauseScope(engine, withClause, sourceSide, targetSide)::qualifyColumns,
+        Match.NOT_MATCHED_BY_SOURCE,
+        new ClauseScope(engine, withClause, targetSide, sourceSide)::qualifyColumns);
   }
 
   /**
@@ -263,7 +299,7 @@ public final class ChangeQuery {
   }
 
   /** The inner CASE keeps a condition from failing on the rows of another kind of clause. */
-  private String formatClause(Clause clause, String change) {
+  private String formatClause(Clause clause, UnaryOperator<List<String>> qualifier, String change) {
     String hasTarget =
         hasClause(Match.NOT_MATCHED_BY_TARGET)
             ? target + "." + ChangeColumns.FILE_ID + " IS NOT NULL"
@@ -276,25 +312,28 @@ public final class ChangeQuery {
           case NOT_MATCHED_BY_TARGET -> "NOT (" + hasTarget + ")";
           case NOT_MATCHED_BY_SOURCE -> "NOT (" + hasSource + ")";
         };
+    Function<SqlExpression, String> formatter =
+        expression -> qualifier.apply(List.of(formatExpression(expression))).get(0);
     SqlExpression condition = clause.condition();
     return " WHEN %s THEN %s"
         .formatted(
             condition == null
                 ? rowTest
                 : "CASE WHEN %s THEN CAST(%s AS BOOLEAN) END"
-                    .formatted(rowTest, formatExpression(condition)),
-            formatAction(clause.action(), change));
+                    .formatted(rowTest, formatter.apply(condition)),
+            formatAction(clause.action(), formatter, change));
   }
 
   /** A clause without a change gives NULL or an error the type of {@code change}. */
-  private String formatAction(RowChange.Action action, String change) {
+  private static String formatAction(
+      RowChange.Action action, Function<SqlExpression, String> formatter, String change) {
     if (action instanceof RowChange.Fail fail) {
       SqlExpression message = fail.message();
       return "cast_to_type(error(concat('A row met the ERROR clause of MERGE', %s)), %s)"
           .formatted(
               message == null
                   ? "NULL"
-                  : "': ' || CAST(" + formatExpression(message) + " AS VARCHAR)",
+                  : "': ' || CAST(" + formatter.apply(message) + " AS VARCHAR)",
               change);
     }
     return action instanceof RowChange.DoNothing ? "cast_to_type(NULL, " + change + ")" : change;
@@ -314,43 +353,6 @@ public final class ChangeQuery {
               .formatted(index, row == null ? "NULL" : row.get(index), columns.get(index).type()));
     }
     return fields.toString();
-  }
-
-  /**
-   * Concatenates the parts of the query. A NOT MATCHED clause sees only one side of the join, so
-   * each name in it that the binder finds ambiguous gets that side's alias.
-   */
-  private String qualifyColumns(
-      ClauseValues values, String prefix, List<String> clauses, String suffix) {
-    while (true) {
-      String sql = prefix + String.join("", clauses) + suffix;
-      SqlError error =
-          statement.clauses().stream().allMatch(clause -> clause.match() == Match.MATCHED)
-              ? null
-              : BoundPlan.findBindingError(engine, sql).orElse(null);
-      Matcher ambiguity = AMBIGUITY_PATTERN.matcher(error == null ? "" : error.message());
-      if (error == null || !ambiguity.find()) {
-        return sql;
-      }
-      // The binder's offsets count bytes.
-      int offset =
-          new String(sql.getBytes(UTF_8), 0, Math.max(0, error.span().offset()), UTF_8).length()
-              - prefix.length();
-      int index = 0;
-      while (index < clauses.size() && offset >= clauses.get(index).length()) {
-        offset -= clauses.get(index++).length();
-      }
-      if (offset < 0 || index == clauses.size()) {
-        throw error.toException();
-      }
-      String alias =
-          statement.clauses().get(index).match() == Match.NOT_MATCHED_BY_SOURCE
-              ? target
-              : Sql.quoteIdentifier(
-                  values.requireSourceName("has the unqualified column " + ambiguity.group(1)));
-      clauses.set(
-          index, new StringBuilder(clauses.get(index)).insert(offset, alias + ".").toString());
-    }
   }
 
   private String formatExpression(SqlExpression expression) {

@@ -77,15 +77,6 @@ record ClauseValues(
     return types;
   }
 
-  /** Returns the alias of the source, for a clause that needs one because of {@code reason}. */
-  String requireSourceName(String reason) {
-    if (sourceName.isEmpty()) {
-      throw StagewriteException.ofInvalidInput(
-          "A clause of MERGE %s, so write the join after USING as a subquery", reason);
-    }
-    return sourceName;
-  }
-
   /** Returns the values that a clause states, by folded column name. */
   private Map<String, SqlExpression> listAssignments(Clause clause) {
     RowChange.Action action = clause.action();
@@ -96,7 +87,11 @@ record ClauseValues(
     } else if (action instanceof RowChange.Insert insert && !insert.columns().isEmpty()) {
       names = insert.columns();
     } else if (action instanceof RowChange.UpdateAll || action instanceof RowChange.InsertAll) {
-      values = listReferences(requireSourceName("reads all columns of the source"), sourceColumns);
+      if (sourceName.isEmpty()) {
+        throw StagewriteException.ofInvalidInput(
+            "A clause of MERGE reads all columns of the source, so write the join after USING as a subquery");
+      }
+      values = listReferences(sourceName, sourceColumns);
       if (action.equals(new RowChange.UpdateAll(true))
           || action.equals(new RowChange.InsertAll(true))) {
         names = sourceColumns.stream().map(Column::name).toList();
@@ -109,7 +104,7 @@ record ClauseValues(
     return assignments;
   }
 
-  /** Saves {@link ChangeQuery} one binding for each plain column of a long INSERT. */
+  /** Saves {@link ClauseScope} one binding for each plain column of a long INSERT. */
   private SqlExpression qualifyColumn(SqlExpression value) {
     return value instanceof ColumnReference reference
             && reference.path().size() == 1
