@@ -7,7 +7,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.TableHead;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +21,11 @@ public final class AutomaticCompactions {
     return jobId.startsWith(JOB_ID_PREFIX);
   }
 
+  private static boolean isAutomatic(Snapshot snapshot) {
+    return snapshot.summary() != null
+        && isAutomatic(snapshot.summary().getOrDefault(TableHead.JOB_ID_PROPERTY, ""));
+  }
+
   /**
    * Plans a job again that has lost to an automatic compaction, and returns whether it did.
    *
@@ -32,7 +37,9 @@ public final class AutomaticCompactions {
       Job job,
       Failure failure,
       BooleanSupplier isRunning) {
-    if (submission == null || failure.code() != ErrorCode.CONFLICT || !hasOvertaken(job)) {
+    if (submission == null
+        || failure.code() != ErrorCode.CONFLICT
+        || !isOvertakenOnlyByCompactions(job)) {
       return false;
     }
     LoggerFactory.getLogger(AutomaticCompactions.class)
@@ -47,12 +54,21 @@ public final class AutomaticCompactions {
     return true;
   }
 
-  private static boolean hasOvertaken(Job job) {
-    return !isAutomatic(job.getId())
-        && job.getTable().findHead().stream()
-            .flatMap(head -> head.metadata().snapshots().stream())
-            .filter(snapshot -> snapshot.sequenceNumber() > job.getPlan().baseVersion())
-            .flatMap(snapshot -> Stream.ofNullable(snapshot.summary()))
-            .anyMatch(summary -> isAutomatic(summary.getOrDefault(TableHead.JOB_ID_PROPERTY, "")));
+  /**
+   * Returns whether automatic compactions are the only versions after the job's base. A conflict
+   * with any other commit is the user's to resolve, because a new plan could replace its rows.
+   */
+  private static boolean isOvertakenOnlyByCompactions(Job job) {
+    TableHead head = job.getTable().findHead().orElse(null);
+    long baseVersion = job.getPlan().baseVersion();
+    if (isAutomatic(job.getId()) || head == null || head.getCurrentVersion() <= baseVersion) {
+      return false;
+    }
+    Snapshot snapshot = head.metadata().currentSnapshot();
+    while (snapshot != null && snapshot.sequenceNumber() > baseVersion && isAutomatic(snapshot)) {
+      Long parentId = snapshot.parentId();
+      snapshot = parentId == null ? null : head.metadata().snapshot(parentId);
+    }
+    return snapshot != null && snapshot.sequenceNumber() == baseVersion;
   }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
@@ -154,6 +155,20 @@ class MaintenanceTest {
     commitJob(QueryRequest.ofCompaction(AutomaticCompactions.JOB_ID_PREFIX + "rival", location));
 
     assertThat(commitJob(createUpsert()).result().version()).isEqualTo(5);
+    cluster.assertAllRowsOnce("billing/invoices", 3);
+  }
+
+  @Test
+  void automaticCompactionDoesNotHideAConflictWithAnotherJob() {
+    appendFiles(0, 2, ENABLED);
+    QueryRequest overwrite =
+        QueryRequest.of("overwrite", location, "SELECT 3::BIGINT AS id", Map.of());
+    stageJob(overwrite);
+    commitJob(QueryRequest.ofCompaction(AutomaticCompactions.JOB_ID_PREFIX + "rival", location));
+    appendFiles(2, 3, ENABLED);
+
+    assertThatThrownBy(() -> commitJob(overwrite))
+        .hasMessageContaining("its rows may have changed");
     cluster.assertAllRowsOnce("billing/invoices", 3);
   }
 }
