@@ -13,9 +13,11 @@ import java.util.Optional;
  *     are read together and completely
  * @param hotParts the oversized ranges of key hashes, ascending and with one {@code partCount};
  *     empty until a stage record has them
+ * @param sqlHash of a planned consumer, the hash of the SQL that its variant matches; otherwise 0
  */
 public record HotKeyRole(
-    String name, Type type, List<SourceGroup> groups, List<ExchangeRange> hotParts) {
+    String name, Type type, List<SourceGroup> groups, List<ExchangeRange> hotParts, int sqlHash) {
+
   /** The roles, in the order of their stages. */
   public enum Type {
     /** Has no batches. Its record selects the hot parts of its sources. */
@@ -45,7 +47,7 @@ public record HotKeyRole(
 
   /** Returns a role without groups. */
   public static HotKeyRole of(String name, Type type) {
-    return new HotKeyRole(name, type, List.of(), List.of());
+    return new HotKeyRole(name, type, List.of(), List.of(), 0);
   }
 
   /** Returns the group of a view. */

@@ -219,7 +219,8 @@ public record StagePlan(
 
   /**
    * Returns the same stage with {@code mapper} applied to its SQL and to its unreduced SQL. A
-   * consumer loses its role, since its variant would compute something else.
+   * consumer loses its role, since its variant would compute something else; {@link
+   * HotKeyVariants#mapSql} changes both.
    */
   public StagePlan mapSql(UnaryOperator<String> mapper) {
     String unreducedSql = hints.unreducedSql();

@@ -7,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.plan.HotKeyVariants;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.ScanSource;
@@ -118,13 +119,10 @@ final class GraphPlanner {
 
   private PlannedGraph guardAggregates(PlannedGraph graph) {
     return new PlannedGraph(
-        graph.stages().stream()
-            .map(
-                stage ->
-                    stage
-                        .mapSql(sql -> AggregateOrderGuard.rewriteSql(context.engine(), sql))
-                        .withHotKeys(stage.hotKeys()))
-            .toList(),
+        HotKeyVariants.mapSql(
+            graph.stages(),
+            stage -> true,
+            sql -> AggregateOrderGuard.rewriteSql(context.engine(), sql)),
         graph.batches());
   }
 

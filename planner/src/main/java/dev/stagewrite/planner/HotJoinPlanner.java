@@ -33,9 +33,12 @@ final class HotJoinPlanner {
     this.groups = groups;
   }
 
-  /** Returns empty for an ASOF join, whose batches would have to agree on ties. */
+  /**
+   * Returns empty for an ASOF join, whose batches would have to agree on ties, and for a volatile
+   * condition, which the inner and the anti joins would evaluate separately.
+   */
   Optional<Subplan> planJoin(Join join, Subplan left, Subplan right) {
-    if (join.isAsOf()) {
+    if (join.isAsOf() || join.isVolatile()) {
       return Optional.empty();
     }
     return Optional.of(

@@ -4,6 +4,7 @@ import dev.stagewrite.engine.RangeFunction;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.HotKeyRole;
 import dev.stagewrite.plan.HotKeyRole.Selection;
+import dev.stagewrite.plan.HotKeyVariants;
 import dev.stagewrite.plan.JoinOption;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
@@ -123,7 +124,7 @@ final class HotKeyPlanner {
   static StagePlan assignRole(StagePlan stage, HotKeyRole role) {
     boolean isVariant = role.type() == HotKeyRole.Type.VARIANT;
     return role.type() == HotKeyRole.Type.CONSUMER
-        ? stage.withHotKeys(role)
+        ? HotKeyVariants.pairWithVariant(stage, role.name())
         : new StagePlan(
             stage.kind(),
             stage.sql(),

@@ -8,6 +8,7 @@ import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.HotKeyRole;
+import dev.stagewrite.plan.HotKeyVariants;
 import dev.stagewrite.plan.RangePartitioning;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
@@ -85,6 +86,7 @@ final class LayoutPlanner {
     stages = new ArrayList<>(graph.stages());
     batches = new ArrayList<>(graph.batches());
     lastStage = stages.remove(stages.size() - 1);
+    HotKeyVariants.checkPairing(lastStage);
     lastBatches = batches.remove(batches.size() - 1);
     variant =
         lastStage.hasRole(HotKeyRole.Type.CONSUMER)
@@ -235,9 +237,7 @@ final class LayoutPlanner {
             sampler.createSampleStage(other.rows().pruneColumns(keyColumns), formatSortKey()).sql(),
         List.of());
     stages.add(
-        sampler
-            .createSampleStage(rows.pruneColumns(keyColumns), formatSortKey())
-            .withHotKeys(lastStage.hotKeys()));
+        pairWithVariant(sampler.createSampleStage(rows.pruneColumns(keyColumns), formatSortKey())));
     batches.add(sampler.selectBatches());
     stages.add(sampler.createQuantileStage());
     batches.add(List.of());
@@ -322,18 +322,25 @@ final class LayoutPlanner {
 
   private StagePlan changeLastStage(
       String sql, List<StageSource> sources, StageSink sink, Reproducibility reproducibility) {
-    return new StagePlan(
-        lastStage.kind(),
-        sql,
-        lastStage.description(),
-        sources,
-        sink,
-        lastStage.estimatedInputBytes(),
-        lastStage.estimatedOutputBytes(),
-        reproducibility,
-        lastStage.isOrderSensitive(),
-        lastStage.hints(),
-        lastStage.hotKeys());
+    return pairWithVariant(
+        new StagePlan(
+            lastStage.kind(),
+            sql,
+            lastStage.description(),
+            sources,
+            sink,
+            lastStage.estimatedInputBytes(),
+            lastStage.estimatedOutputBytes(),
+            reproducibility,
+            lastStage.isOrderSensitive(),
+            lastStage.hints()));
+  }
+
+  /** {@link #addVariant} must have added the variant of {@code stage}. */
+  private StagePlan pairWithVariant(StagePlan stage) {
+    return variant == null
+        ? stage
+        : HotKeyVariants.pairWithVariant(stage, requireNonNull(lastStage.hotKeys()).name());
   }
 
   /** The result's columns cannot give an ORDER BY of other expressions, or under a collation. */

@@ -29,6 +29,15 @@ final class QuantilePlanner {
   /** A list of up to this many values reproduces the weights of an interpolation. */
   private static final BigInteger MAXIMUM_DENOMINATOR = BigInteger.valueOf(10_000);
 
+  /** DuckDB's ORDER BY, {@code create_sort_key} and quantiles disagree on the order of these. */
+  private static final Set<SqlType.Kind> AMBIGUOUSLY_ORDERED_KINDS =
+      Set.of(
+          SqlType.Kind.INTERVAL,
+          SqlType.Kind.TIMETZ,
+          SqlType.Kind.BIT,
+          SqlType.Kind.VARIANT,
+          SqlType.Kind.OTHER);
+
   private final PlanningContext context;
   private final ExpressionFactory factory;
   private final Aggregate aggregate;
@@ -103,7 +112,12 @@ final class QuantilePlanner {
     if (call.isDistinct() || call.exportsState() || !call.orderTerms().isEmpty()) {
       return Optional.empty();
     }
-    Ranking ranking = rankValues(call.maskValue(call.arguments().get(0)));
+    Expression value = call.maskValue(call.arguments().get(0));
+    if (Subplans.describeValue(context, input, value)
+        .containsType(part -> AMBIGUOUSLY_ORDERED_KINDS.contains(part.getKind()))) {
+      return Optional.empty();
+    }
+    Ranking ranking = rankValues(value);
     if (call.name().equals("median")) {
       return Optional.of(interpolateInList(ranking, new BigDecimal("0.5"), "'median'"));
     }
@@ -111,16 +125,21 @@ final class QuantilePlanner {
     SqlType type = context.engine().describeQuery("SELECT " + argument.getSql()).get(0).type();
     boolean isList = !type.getChildren().isEmpty();
     boolean isDecimal = type.containsType(part -> part.getKind() == SqlType.Kind.DECIMAL);
-    List<BigDecimal> fractions =
+    List<String> fractions =
         context
             .engine()
             .query(
                 "SELECT unnest(%s)::VARCHAR"
                     .formatted(isList ? argument.getSql() : "[" + argument.getSql() + "]"),
-                row -> new BigDecimal(row.getString(1)));
+                row -> row.getString(1));
+    // One minus sign, even that of -0.0, makes all fractions count from the largest value.
+    Ranking directed =
+        fractions.stream().anyMatch(text -> text.startsWith("-"))
+            ? reverseRanking(ranking)
+            : ranking;
     List<Expression> items = new ArrayList<>();
-    for (BigDecimal fraction : fractions) {
-      Ranking directed = fraction.signum() < 0 ? reverseRanking(ranking) : ranking;
+    for (String text : fractions) {
+      BigDecimal fraction = new BigDecimal(text);
       (call.name().equals("quantile_cont")
               ? interpolateValues(directed, fraction)
               : Optional.of(selectDiscreteValue(directed, fraction.abs(), isDecimal)))
@@ -170,7 +189,6 @@ final class QuantilePlanner {
                 .formatted(function, ranking.value(), frame)));
   }
 
-  /** DuckDB counts a negative fraction from the largest value. */
   private static Ranking reverseRanking(Ranking ranking) {
     return new Ranking(
         ranking.value(),

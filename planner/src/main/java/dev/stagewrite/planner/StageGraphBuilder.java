@@ -240,7 +240,7 @@ final class StageGraphBuilder {
   private void assignRole(String name, HotKeyRole.Type type, List<SourceGroup> groups) {
     stages.add(
         HotKeyPlanner.assignRole(
-            stages.remove(stages.size() - 1), new HotKeyRole(name, type, groups, List.of())));
+            stages.remove(stages.size() - 1), new HotKeyRole(name, type, groups, List.of(), 0)));
   }
 
   /** Returns {@code sql} over a row of typed NULLs for each source. */

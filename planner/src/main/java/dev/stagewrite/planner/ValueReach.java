@@ -52,7 +52,9 @@ record ValueReach(Expression position, double distanceBelow, double distanceAbov
     double[] distances = new double[2];
     for (Over.Bound bound : bounds) {
       if (bound.offset() != null) {
-        if (isTime != (describeValue.apply(bound.offset()).getKind() == SqlType.Kind.INTERVAL)) {
+        SqlType.Kind offsetKind = describeValue.apply(bound.offset()).getKind();
+        // DuckDB compares in the offset's type, and a FLOAT rounds more than findReader allows for.
+        if (isTime != (offsetKind == SqlType.Kind.INTERVAL) || offsetKind == SqlType.Kind.FLOAT) {
           return Optional.empty();
         }
         boolean isBelow =

@@ -2,14 +2,17 @@ package dev.stagewrite.planner;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.engine.RangeFunction;
 import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.HotKeyVariants;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.StageDecision;
 import dev.stagewrite.plan.StagePlan;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -30,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HotKeyTest {
   private static final int SLOT_COUNT = 12;
   private static final int ROUND_COUNT = Integer.getInteger("stagewrite.hot-key-rounds", 3);
+  private static final String RUNNING_SUM_SQL =
+      "SELECT id, hot, sum(id) OVER (PARTITION BY hot ORDER BY id) AS total FROM e";
   private static final List<String> KEYS = List.of("hot", "nulls", "few", "text", "hot, nulls");
   private static final List<String> PEER_ORDERS =
       List.of("day", "f DESC", "s NULLS FIRST, day DESC", "amount", "day // 100");
@@ -119,7 +124,9 @@ class HotKeyTest {
         "SELECT nulls, count(DISTINCT id) AS a, count(DISTINCT s) AS b, max(f) AS c FROM e GROUP BY 1",
         "SELECT hot, median(id) AS a, quantile_cont(id, [0.1, 0.37, 1]) AS b, quantile_disc(id, 0.3) AS c, quantile_disc(id, -0.3::DOUBLE) AS d, count(*) AS n FROM e GROUP BY 1",
         "SELECT nulls, median(amount * 2) AS a, quantile_cont(amount * 4, 0.25) AS c, median(s) FILTER (day > 0) AS b FROM e GROUP BY 1",
-        "SELECT few, median(DATE '2027-01-01' + id::INTEGER) AS a, quantile_cont(id, -0.31) AS b, count(DISTINCT day) AS n FROM e GROUP BY 1"
+        "SELECT few, median(DATE '2027-01-01' + id::INTEGER) AS a, quantile_cont(id, -0.31) AS b, count(DISTINCT day) AS n FROM e GROUP BY 1",
+        "SELECT few, percentile_cont(0) WITHIN GROUP (ORDER BY id DESC) AS a, percentile_disc([0, 0.5]) WITHIN GROUP (ORDER BY id DESC) AS b, quantile_cont(id, [0, -0.5]) AS c FROM e GROUP BY 1",
+        "SELECT few, percentile_disc(0.0) WITHIN GROUP (ORDER BY amount DESC) AS a, percentile_cont(0.0) WITHIN GROUP (ORDER BY amount DESC) AS b FROM e GROUP BY 1"
       })
   void dividesHotKeys(String sql) {
     assertThat(listHotStages(runQuery(sql, 1))).as("%s", sql).isNotEmpty();
@@ -148,6 +155,36 @@ class HotKeyTest {
     Job job = runQuery(sql, 1);
     assertThat(QueryPlan.of(job).stages()).anyMatch(StagePlan::servesHotKeys);
     assertThat(listHotStages(job)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(id) AS a, count(DISTINCT id) AS b FROM e FULL JOIN (SELECT DISTINCT k FROM d) ON k = hot AND random() * k < 0.5 * hot",
+        "SELECT few, epoch(median(to_hours(day * 240) + to_days((id % 50)::INTEGER))) AS a FROM e GROUP BY 1",
+        "SELECT hot, quantile_disc(bin(id)::BIT, 0.3)::VARCHAR AS a FROM e GROUP BY 1",
+        "SELECT id, sum(id) OVER (PARTITION BY hot ORDER BY id + 1000000000 RANGE 1.5::FLOAT PRECEDING) AS a FROM e"
+      })
+  void keepsKeysUndividedIfDivisionWouldChangeRows(String sql) {
+    runQuery(sql, 1);
+  }
+
+  @Test
+  void dividesHotKeysAndChecksTheirRowsInAnOverwriteWithACondition() {
+    QueryRequest request = fixture.createRequest(RUNNING_SUM_SQL);
+    assertThat(listHotStages(runRequest(request.withWhere("id >= 0"), 1))).isNotEmpty();
+    assertThatThrownBy(
+            () -> runRequest(fixture.createRequest(RUNNING_SUM_SQL).withWhere("hot <> 7"), 1))
+        .hasMessageContaining("hot <> 7");
+  }
+
+  @Test
+  void refusesAConsumerWhoseSqlChangedWithoutItsVariant() {
+    List<StagePlan> stages = QueryPlan.of(runQuery(RUNNING_SUM_SQL, 1)).stages();
+    StagePlan consumer = stages.get(stages.size() - 1);
+    StagePlan changed = consumer.mapSql(sql -> sql + " LIMIT 1").withHotKeys(consumer.hotKeys());
+    assertThatThrownBy(() -> HotKeyVariants.checkPairing(changed))
+        .hasMessageContaining("has changed without its variant");
   }
 
   @Test
@@ -196,12 +233,14 @@ class HotKeyTest {
   }
 
   private static Job runQuery(String sql, long seed) {
+    return runRequest(fixture.createRequest(sql), seed);
+  }
+
+  private static Job runRequest(QueryRequest request, long seed) {
     QueryPlanner planner = new QueryPlanner(fixture.getEnvironment(), SLOT_COUNT, 1);
-    Job job =
-        requireNonNull(
-            planner.openJob(fixture.createRequest(sql).withBroadcastLimitBytes(0L)).job());
+    Job job = requireNonNull(planner.openJob(request.withBroadcastLimitBytes(0L)).job());
     fixture.runJob(job, seed);
-    fixture.assertSameRows(job.getTable(), sql);
+    fixture.assertSameRows(job.getTable(), request.sql());
     return job;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.plan.ExchangeRange;
 import dev.stagewrite.plan.HotKeyRole;
+import dev.stagewrite.plan.HotKeyVariants;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.Reproducibility;
@@ -13,38 +14,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Gives the stages of a {@link HotKeyRole} the one selection of hot parts that a record has. */
 final class HotKeyStages {
   private HotKeyStages() {}
 
-  /**
-   * Returns the last stage with {@code type} before {@code endIndex} in the plan of {@code stage}.
-   */
-  private static OptionalInt findStage(
-      QueryPlan plan, StagePlan stage, HotKeyRole.Type type, int endIndex) {
-    HotKeyRole role = stage.hotKeys();
-    return role == null
-        ? OptionalInt.empty()
-        : IntStream.range(0, endIndex)
-            .filter(index -> plan.stages().get(index).hasRole(type))
-            .filter(
-                index ->
-                    requireNonNull(plan.stages().get(index).hotKeys()).name().equals(role.name()))
-            .max();
-  }
-
   /** Returns the stage that selects the hot parts of a step or a consumer. */
   static OptionalInt findSelector(QueryPlan plan, int stageIndex) {
-    return findStage(plan, plan.stages().get(stageIndex), HotKeyRole.Type.SELECTOR, stageIndex);
+    return HotKeyVariants.findStage(
+        plan.stages(), plan.stages().get(stageIndex), HotKeyRole.Type.SELECTOR, stageIndex);
   }
 
   /** Returns the variant of a consumer. */
   static OptionalInt findVariant(QueryPlan plan, int stageIndex) {
     StagePlan stage = plan.stages().get(stageIndex);
     return stage.hasRole(HotKeyRole.Type.CONSUMER)
-        ? findStage(plan, stage, HotKeyRole.Type.VARIANT, stageIndex)
+        ? HotKeyVariants.findStage(plan.stages(), stage, HotKeyRole.Type.VARIANT, stageIndex)
         : OptionalInt.empty();
   }
 
@@ -55,8 +40,8 @@ final class HotKeyStages {
     if (stage.hasRole(HotKeyRole.Type.SELECTOR)) {
       // A join that is broadcast has no probe exchange.
       boolean canSelect =
-          findStage(
-                      stages.getPlan(),
+          HotKeyVariants.findStage(
+                      stages.getPlan().stages(),
                       stage,
                       HotKeyRole.Type.CONSUMER,
                       stages.getPlan().stages().size())
@@ -75,6 +60,7 @@ final class HotKeyStages {
   static StagePlan applySelection(JobStages stages, int stageIndex) {
     QueryPlan plan = stages.getPlan();
     StagePlan stage = plan.stages().get(stageIndex);
+    HotKeyVariants.checkPairing(stage);
     List<ExchangeRange> hotParts = readHotParts(stages, stageIndex);
     if (hotParts.isEmpty() || stage.hasRole(HotKeyRole.Type.STEP)) {
       return hotParts.isEmpty() ? stage : addHotParts(stage, hotParts);
@@ -94,7 +80,7 @@ final class HotKeyStages {
             : Reproducibility.NONE,
         variant.isOrderSensitive(),
         variant.hints(),
-        new HotKeyRole(role.name(), HotKeyRole.Type.CONSUMER, role.groups(), hotParts));
+        new HotKeyRole(role.name(), HotKeyRole.Type.CONSUMER, role.groups(), hotParts, 0));
   }
 
   private static List<ExchangeRange> readHotParts(JobStages stages, int stageIndex) {
@@ -106,6 +92,6 @@ final class HotKeyStages {
 
   private static StagePlan addHotParts(StagePlan stage, List<ExchangeRange> hotParts) {
     HotKeyRole role = requireNonNull(stage.hotKeys());
-    return stage.withHotKeys(new HotKeyRole(role.name(), role.type(), role.groups(), hotParts));
+    return stage.withHotKeys(new HotKeyRole(role.name(), role.type(), role.groups(), hotParts, 0));
   }
 }

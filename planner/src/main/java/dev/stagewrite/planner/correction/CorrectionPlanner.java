@@ -16,6 +16,7 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.plan.ExchangeColumn;
 import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.HotKeyVariants;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StageKind;
@@ -26,6 +27,7 @@ import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.sql.syntax.SqlExpression;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -203,13 +205,12 @@ public record CorrectionPlanner(
     List<Column> resultColumns =
         engine.describeQuery(SelectStatement.parse(engine, request.sql()).sql());
     JobBuilder builder = new JobBuilder(query);
-    builder
-        .getPlans()
-        .replaceAll(
-            stage ->
-                stage.sink() instanceof TableSink
-                    ? stage.mapSql(sql -> check.formatCheckedQuery(sql, resultColumns, columns))
-                    : stage);
+    Collections.copy(
+        builder.getPlans(),
+        HotKeyVariants.mapSql(
+            builder.getPlans(),
+            stage -> stage.sink() instanceof TableSink,
+            sql -> check.formatCheckedQuery(sql, resultColumns, columns)));
     return RowChangePlanner.defineJob(
         table,
         head,

@@ -124,6 +124,6 @@ class HotKeyDividerTest {
             Reproducibility.NONE,
             false,
             StageHints.NONE)
-        .withHotKeys(new HotKeyRole("plan", HotKeyRole.Type.STEP, groups, hotParts));
+        .withHotKeys(new HotKeyRole("plan", HotKeyRole.Type.STEP, groups, hotParts, 0));
   }
 }
