@@ -89,10 +89,13 @@ DuckDB interpolates in floating point and truncates to the values' scale: the me
 a larger scale is not enough. `quantile_cont(x::DECIMAL(38, 10), 0.3)` gave 1.0089999999 for 1.009, and the median of
 `DECIMAL(18,3)` values near 10^14 was wrong in two digits.
 
-- **A sorted `list` and two subscripts** is always exact. It was not built, because as a window function it copies the list to every row.
+- **A sorted `list` and two subscripts** is always exact. It serves scales above 4, for which the bound below fails ordinary values.
+  It does not serve windows, where it would copy the list to every row, and the planner cannot divide its hot keys. Two quantiles, `mad` and
+  `median` of 12 million `DECIMAL(38,18)` values, of which one group had 30%, took 6.5 s, and 6.2 s in 0.3.0 (one run each, 3 slots, a loaded machine).
 - **Two `quantile_disc` calls** give both neighbors only for the fraction 0.5. That is now the median.
 - **DuckDB's estimate with a guard digit, and a run-time bound on its error,** was chosen for other fractions. A first bound
   used `max - min`, which would fail ordinary groups of a billion rows. The discrete quantile bounds the gap between the neighbors instead.
+  The bound must know which neighbor that is: assuming the nearer one failed the 0.999 quantile of 99,999 amounts with a gap of 1,000.00.
 
 The result type gains decimal places, because no value of the old type is right.
 

@@ -280,7 +280,28 @@ SELECT quantile_cont(m, 0.5), coalesce(median(m), max(wide)) FROM (SELECT median
 SELECT median(x::DECIMAL(18, 3)), median(x::DECIMAL(38, 18)) FROM (VALUES (123456789012346.010), (123456789012346.041)) v(x)
 -- 123456789012346.0255|123456789012346.0255000000000000000
 
-SELECT quantile_cont(x::DECIMAL(38, 18), 0.3) FROM (VALUES (1.00), (2.01)) v(x)
+SELECT quantile_cont(x, 0.3), quantile_cont(x, [0, 0.7, 1]), quantile_cont(x, -0.3), percentile_cont(0.3) WITHIN GROUP (ORDER BY x DESC), quantile_cont(DISTINCT x, 0.5) FILTER (x < 9), mad(x) FROM unnest([9, NULL, 1, 1, 2.000000000000000001]::DECIMAL(38, 18)[]) v(x)
+-- 1.0000000000000000000|[1.0000000000000000000, 2.7000000000000000009, 9.0000000000000000000]|2.7000000000000000009|2.7000000000000000009|1.5000000000000000005|0.50000000000000000050
+
+SELECT list_aggregate(l, 'quantile_cont', 0.25), list_aggregate(l, 'quantile_cont', [0.5]), list_mad(l) FROM (VALUES ([9000000000, NULL, -1]::DECIMAL(18, 8)[]), ([]), ([NULL]), (NULL)) v(l)
+-- 2249999999.2500000000|[4499999999.500000000]|4500000000.5000000000; NULL|NULL|NULL; NULL|NULL|NULL; NULL|NULL|NULL
+
+SELECT quantile_cont(amount::DECIMAL(38, 18), 0.9), quantile_cont(amount::DECIMAL(38, 18), [0.9]), mad(amount::DECIMAL(38, 18)) FROM t WHERE id < 0
+-- NULL|NULL|NULL
+
+SELECT quantile_cont(if(range < 99899, 0, 1000)::DECIMAL(18, 2), 0.999) FROM range(99999)
+-- 2.00000
+
+SELECT round(quantile_cont(x, 0.5) / 3, 2), round(mad(x) / 3, 2), round(quantile_cont(x::DECIMAL(18, 6), 0.5) / 3, 2), (mad(x::DECIMAL(18, 6)) / 3)::DECIMAL(9, 2), round(quantile_cont(x, [0.5])[1] / 3, 2), quantile_cont(x, 0.5) / 3 = 1.005 FROM (VALUES (3.00), (3.03)) v(x)
+-- 1.01|0.01|1.01|0.01|1.01|true
+
+SELECT round(avg(q), 2), round(sum(w / 3), 2) FROM (SELECT quantile_cont(x, 0.5) / 3 AS q, quantile_cont(min(x), 0.5) OVER () AS w FROM (VALUES (3.00), (3.03)) v(x))
+-- 1.01|1.0
+
+SELECT list_transform(list(x ORDER BY x), lambda item: round(item / 3, 2)) FROM (VALUES (3.015), (6.000)) v(x)
+-- [1.01, 2.0]
+
+SELECT quantile_cont(x::DECIMAL(38, 18), 0.3) OVER () FROM (VALUES (1.00), (2.01)) v(x)
 -- error: too far apart for their scale
 
 SELECT quantile_cont(amount, 1 / 3) FROM t

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -129,24 +130,29 @@ class ArithmeticRulesTest {
     assertThat(lengths[2] - lengths[1]).isLessThan((lengths[1] - lengths[0]) * 11 / 10);
   }
 
-  @Test
-  void interpolatesQuantilesAsBigDecimalDoes() {
+  @ParameterizedTest
+  @CsvSource({"18, 2, 28", "38, 18, 100"})
+  void interpolatesQuantilesAsBigDecimalDoes(int precision, int scale, int maximumBitCount) {
     Random random = new Random(1);
     for (int round = 0; round < 40; round++) {
       BigDecimal fraction = BigDecimal.valueOf(random.nextInt(101), 2);
       // The offset is beyond the precision of a DOUBLE.
       BigInteger offset = new BigInteger(random.nextInt(59), random).negate();
-      int bitCount = 1 + random.nextInt(28);
+      int bitCount = 1 + random.nextInt(maximumBitCount);
       List<BigDecimal> values =
-          Stream.generate(() -> new BigDecimal(new BigInteger(bitCount, random).add(offset), 2))
+          Stream.generate(() -> new BigDecimal(new BigInteger(bitCount, random).add(offset), scale))
               .limit(1 + random.nextInt(30))
               .sorted()
               .toList();
       String sql =
-          "SELECT quantile_cont(x, %s), median(x) FROM unnest([%s]::DECIMAL(18, 2)[]) v(x)"
+          "SELECT quantile_cont(x, %s), median(x) FROM unnest([%s]::DECIMAL(%d, %d)[]) v(x)"
               .formatted(
                   fraction,
-                  values.stream().map(BigDecimal::toPlainString).collect(Collectors.joining(", ")));
+                  values.stream()
+                      .map(BigDecimal::toPlainString)
+                      .collect(Collectors.joining("', '", "'", "'")),
+                  precision,
+                  scale);
       assertThat(queryRows(sql))
           .as("%s", sql)
           .containsExactly(

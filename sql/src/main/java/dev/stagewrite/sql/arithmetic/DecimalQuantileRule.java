@@ -30,18 +30,32 @@ public final class DecimalQuantileRule {
   private static final String UNSCALED_SQL = "replace((%s)::VARCHAR, '.', '')::DOUBLE";
 
   /**
+   * The largest scale for which DuckDB's estimate proves the last digit of ordinary amounts. The
+   * planner can divide the rows of an estimate among batches, whereas a sorted list needs one.
+   */
+  private static final int MAXIMUM_ESTIMATED_SCALE = 4;
+
+  /**
    * The arguments are DuckDB's estimate with one guard digit, the discrete quantile, the position's
-   * fractional part, the count, and 1 with the fraction's scale. The estimate's error is below
-   * 4.4e-16 * count * (the gap between the two neighbors) + 1 units. The discrete quantile is one
-   * of the neighbors, which bounds the gap, so the condition keeps the error below 5 units. The
+   * fractional part, the count, 1 with the fraction's scale, and the fraction's magnitude. The
+   * estimate's error is below 4.4e-16 * count * (the gap between the two neighbors) + 1 units. The
+   * discrete quantile is the first neighbor unless the two fractions add up to more than 1. Its
+   * distance from the estimate gives the gap, so the condition keeps the error below 5 units. The
    * cast from text rounds the guard digit.
    */
   private static final String INTERPOLATION_SQL =
       "CASE WHEN %3$s = 0 THEN %2$s * %5$s WHEN ("
           + UNSCALED_SQL.formatted("abs(%1$s - %2$s)")
-          + " + 5) * %4$s >= least(%3$s, 1 - %3$s) * 2.5e15 THEN "
+          + " + 5) * %4$s >= if(%3$s + %6$s > 1, 1 - %3$s, %3$s) * 2.5e15 THEN "
           + FAILURE_SQL.formatted("quantile")
           + " ELSE cast_to_type(%1$s::VARCHAR, %2$s * %5$s) END";
+
+  /** Interpolates the sorted list {@code $1} at a decimal position, which counts from 0. */
+  private static final String LIST_INTERPOLATION_SQL =
+      "$1[floor(%1$s)::BIGINT + 1] * (1 - %1$s %% 1) + $1[ceil(%1$s)::BIGINT + 1] * (%1$s %% 1)";
+
+  /** The index of the last of {@code $2} values. */
+  private static final String LAST_INDEX_SQL = "greatest($2 - 1, 0)::DECIMAL(38, 0)";
 
   /** Half of a difference below 2^53 units is exact in floating point. */
   private static final String DEVIATION_TEMPLATE =
@@ -108,29 +122,74 @@ public final class DecimalQuantileRule {
       return call;
     }
     ValueAggregate aggregate = ValueAggregate.find(call).orElseThrow();
+    // A window function would copy the sorted list to each row.
+    boolean usesSortedList =
+        call.over() == null
+            && types
+                .getType(original)
+                .containsType(type -> TypeResolver.getScale(type) > MAXIMUM_ESTIMATED_SCALE);
     return switch (aggregate.name()) {
       case "median" -> aggregate.createMedian(editor, "($1 + $2) * 0.5");
-      case "mad" ->
-          editor.createLet(
-              DEVIATION_TEMPLATE,
-              aggregate.mapValues(editor, "$1 * " + formatOne(2)).createCall("mad"),
-              aggregate.createCall("min"),
-              aggregate.createCall("max"));
-      default ->
-          rewriteQuantile(
-              aggregate, types.getType(ValueAggregate.find(original).orElseThrow().getFraction()));
+      case "mad" -> usesSortedList ? computeDeviation(aggregate) : estimateDeviation(aggregate);
+      default -> {
+        SqlType fractionType =
+            types.getType(ValueAggregate.find(original).orElseThrow().getFraction());
+        boolean isList = !fractionType.getChildren().isEmpty();
+        int scale =
+            getFractionScale(isList ? fractionType.getChildren().get(0).type() : fractionType);
+        yield usesSortedList
+            ? computeQuantile(aggregate, isList)
+            : estimateQuantile(aggregate, isList, scale);
+      }
     };
   }
 
-  private SqlExpression rewriteQuantile(ValueAggregate aggregate, SqlType fractionType) {
-    boolean isList = !fractionType.getChildren().isEmpty();
-    SqlType elementType = isList ? fractionType.getChildren().get(0).type() : fractionType;
-    if (!TypeResolver.isExact(elementType)) {
+  private static int getFractionScale(SqlType type) {
+    if (!TypeResolver.isExact(type)) {
       throw StagewriteException.ofInvalidInput(
           "A quantile_cont of decimals needs a DECIMAL fraction such as 0.25, not a %s. Cast the fraction to DECIMAL, or the values to DOUBLE (see docs/money.md)",
-          elementType);
+          type);
     }
-    int scale = TypeResolver.getScale(elementType);
+    return TypeResolver.getScale(type);
+  }
+
+  private SqlExpression computeDeviation(ValueAggregate aggregate) {
+    String medianTemplate = LIST_INTERPOLATION_SQL.formatted("(" + LAST_INDEX_SQL + " * 0.5)");
+    SqlExpression values = aggregate.createSortedList(editor);
+    Call count = aggregate.createCall("count");
+    SqlExpression deviations =
+        editor.createLet(
+            "list_sort(list_transform($1, lambda element: abs(element * %s - $2)), 'ASC', 'NULLS LAST')"
+                .formatted(formatOne(1)),
+            values,
+            editor.createLet(medianTemplate, values, count));
+    return editor.createLet(medianTemplate, deviations, count);
+  }
+
+  private SqlExpression estimateDeviation(ValueAggregate aggregate) {
+    return editor.createLet(
+        DEVIATION_TEMPLATE,
+        aggregate.mapValues(editor, "$1 * " + formatOne(2)).createCall("mad"),
+        aggregate.createCall("min"),
+        aggregate.createCall("max"));
+  }
+
+  /** A negative fraction or a descending order counts from the end. */
+  private SqlExpression computeQuantile(ValueAggregate aggregate, boolean isList) {
+    String position =
+        "(%1$s * if((%2$s < 0) = %3$s, abs(%2$s), 1 - abs(%2$s)))"
+            .formatted(LAST_INDEX_SQL, isList ? "fraction" : "$3", aggregate.isDescending());
+    String interpolation = LIST_INTERPOLATION_SQL.formatted(position);
+    return editor.createLet(
+        isList
+            ? "if($2 > 0, list_transform($3, lambda fraction: " + interpolation + "), NULL)"
+            : interpolation,
+        aggregate.createSortedList(editor),
+        aggregate.createCall("count"),
+        aggregate.getFraction());
+  }
+
+  private SqlExpression estimateQuantile(ValueAggregate aggregate, boolean isList, int scale) {
     String subscript = isList ? "[index]" : "";
     String interpolation =
         INTERPOLATION_SQL.formatted(
@@ -138,7 +197,8 @@ public final class DecimalQuantileRule {
             "$2" + subscript,
             "(($3 - 1)::DECIMAL(38, 0) * abs(($4)" + subscript + ") % 1)",
             "$3",
-            formatOne(scale));
+            formatOne(scale),
+            "abs(($4)" + subscript + ")");
     SqlExpression fraction = aggregate.getFraction();
     return editor.createLet(
         isList

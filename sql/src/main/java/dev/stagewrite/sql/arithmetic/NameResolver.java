@@ -212,8 +212,9 @@ final class NameResolver {
       } else {
         value = element;
       }
-      // TRY defers the resolution of a name until the scopes are complete.
-      Origin argument = new Computed(new Operation(OperationType.OPERATOR_TRY, List.of(value)));
+      // COALESCE defers the resolution of a name until the scopes are complete.
+      Origin argument =
+          new Computed(new Operation(OperationType.OPERATOR_COALESCE, List.of(value)));
       Origin parameter = new Opaque(() -> types.getType(argument), List.of(argument));
       lambdasByParameter.put(parameter, lambda);
       parameters.add(new NamedColumn(name.getName(), parameter));

@@ -90,10 +90,25 @@ record ValueAggregate(
         .withOrderKeys(List.of());
   }
 
+  /** Returns the list of the values in ascending order, with the NULLs last. */
+  SqlExpression createSortedList(QueryEditor editor) {
+    return isList
+        ? editor.createExpression("list_sort($1, 'ASC', 'NULLS LAST')", values)
+        : createCall("list")
+            .withOrderKeys(
+                List.of(
+                    new OrderKey(
+                        values, OrderKey.Direction.ASCENDING, OrderKey.NullOrder.NULLS_LAST)));
+  }
+
+  boolean isDescending() {
+    return call.orderKeys().stream().limit(1).anyMatch(OrderKey::isDescending);
+  }
+
   /** Keeps the direction of the ORDER BY, which reverses {@code fraction}. */
   Call createQuantile(String functionName, SqlExpression fraction) {
     Call quantile = createCall(functionName, fraction);
-    return call.orderKeys().stream().limit(1).anyMatch(OrderKey::isDescending)
+    return isDescending()
         ? quantile.withOrderKeys(List.of(call.orderKeys().get(0).withExpression(values)))
         : quantile;
   }
