@@ -142,7 +142,7 @@ class AdaptiveJoinTest {
     fixture
         .getStore()
         .deleteObjects(List.of(job.findFragment(1, null).orElseThrow().files().get(0).location()));
-    fixture.finishAndCompare(job);
+    fixture.recoverAndCompare(job);
   }
 
   @Test

@@ -100,7 +100,7 @@ class ExchangeRecoveryTest {
         }
       }
     }
-    fixture.finishAndCompare(job);
+    fixture.recoverAndCompare(job);
   }
 
   @Test
@@ -111,7 +111,7 @@ class ExchangeRecoveryTest {
     flipBit(job.getStageLayout(1).getExchangeIndex("index-0"));
     fixture.getStore().deleteObjects(listObjects(job, 1));
 
-    fixture.finishAndCompare(job);
+    fixture.recoverAndCompare(job);
   }
 
   @Test
@@ -131,7 +131,7 @@ class ExchangeRecoveryTest {
     }
     fixture.getStore().deleteObjects(listObjects(job, rows).subList(1, 7));
 
-    fixture.finishAndCompare(job);
+    fixture.recoverAndCompare(job);
 
     assertThat(StageCopies.readCopies(job, rows, new BitSet()).replacements())
         .hasSize(6)

@@ -215,6 +215,12 @@ public final class GraphFixture {
     assertExpectedRows();
   }
 
+  /** As {@link #finishAndCompare}, for a job that has lost exchange data. */
+  void recoverAndCompare(Job job) {
+    JobRunner.runJobWithRecovery(job, directory, 1);
+    assertExpectedRows();
+  }
+
   void assertExpectedRows() {
     try (Engine engine = openReference()) {
       assertThat(queryTable("SELECT t::VARCHAR FROM t ORDER BY 1"))

@@ -72,7 +72,7 @@ class ReproducibilityTest {
     assertThat(singleCopies).isNotEmpty();
     fixture.getStore().deleteObjects(singleCopies);
 
-    fixture.runJob(job, 1);
+    JobRunner.runJobWithRecovery(job, directory, 1);
 
     assertThat(job.isCurrent(job.getStateMachine().readState().state())).isTrue();
     fixture.assertSameRows(job.getTable(), sql);

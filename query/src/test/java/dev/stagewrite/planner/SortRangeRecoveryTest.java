@@ -123,7 +123,7 @@ class SortRangeRecoveryTest {
   }
 
   private void finishAndCheckJob() {
-    fixture.runJob(loadJob(), 1);
+    JobRunner.runJobWithRecovery(loadJob(), directory, 1);
     fixture.assertSameRows(job.getTable(), "FROM e");
     LayoutAssertions.assertClusteredByK(job.getTable());
   }
