@@ -41,6 +41,11 @@ class HashedChunksTest {
           BIGINT      | 0    | n * n * n
           BIGINT      | 1    | n
           BIGINT      | 977  | n * n * n
+          BIGINT      | 0    | if(n < 0, -9223372036854775805 + n % 4, 9223372036854775807 - n)
+          BIGINT      | 977  | if(n < 0, -9223372036854775805 + n % 4, 9223372036854775807 - n)
+          INTEGER     | 1000 | if(n < 0, -2147483645 + n % 4, 2147483647 - n)::INTEGER
+          DATE        | 0    | if(n < 0, '-infinity', 'infinity')::DATE
+          TIMESTAMP   | 0    | if(n < 0, '-infinity', 'infinity')::TIMESTAMP
           DATE        | 0    | (make_date(0) + n::INTEGER)
           TIMESTAMP   | 0    | make_timestamp(n * 1000003)
           TIMESTAMPTZ | 0    | make_timestamptz(n * 1000003)

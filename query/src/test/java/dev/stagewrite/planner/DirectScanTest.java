@@ -123,6 +123,24 @@ class DirectScanTest {
   }
 
   @Test
+  void numbersOnlyTheLiveRowsOfKeyRange() {
+    ChangedTable source =
+        new ChangedTable(
+            fixture,
+            directory,
+            "SELECT id // 7 AS ordered_key, id, text, accented FROM many WHERE id < 30000",
+            request -> request.withProperties(ChangedTable.MERGE_ON_READ));
+    source.applyStatement("DELETE FROM stagewrite_target AS t WHERE id % 5 = 0", 0);
+    fixture.executeSql("CREATE VIEW live AS FROM stagewrite_target");
+    fixture.setInput("live", source.getTable().getLocation());
+    String sql =
+        "FROM live QUALIFY row_number() OVER (PARTITION BY ordered_key ORDER BY id DESC) = 1";
+    Job job = fixture.openJob(fixture.createRequest(sql));
+    assertThat(runJob(job)).singleElement().matches(readers -> readers.contains(ScanReader.DIRECT));
+    fixture.assertSameRows(job.getTable(), sql);
+  }
+
+  @Test
   void writesPartitionedTable() {
     runQuery(fixture.createRequest("FROM e").withPartitionBy(List.of("day", "kind")));
   }
