@@ -44,9 +44,12 @@ class Project:
     def write_model(self, name, sql):
         (self.directory / "models" / f"{name}.sql").write_text(sql)
 
+    def run_sql(self, sql):
+        return self._client.run_sql(sql)
+
     def read_rows(self, name, columns="*"):
         sql = f"SELECT {columns} FROM {self.schema}.{name} ORDER BY ALL"
-        return [tuple(row.values()) for row in self._client.run_sql(sql).result.rows]
+        return [tuple(row.values()) for row in self.run_sql(sql).result.rows]
 
 
 @pytest.fixture
@@ -112,3 +115,77 @@ def test_changes_the_type_and_the_columns_of_a_model(project):
         project.run_dbt("run --select changing")
 
     assert project.read_rows("changing") == [(1, None), (2, "y")]
+
+
+def test_append_that_only_mentions_its_table_is_refused(project):
+    config = "{{ config(materialized='incremental') }}"
+    project.write_model("labelled", config + " SELECT 1 AS id, '{{ this }}' AS origin")
+    project.run_dbt("run --select labelled")
+
+    output = project.run_dbt("run --select labelled", expected_status=1)
+
+    assert "needs a job_id" in output
+    assert project.read_rows("labelled", "id") == [(1,)]
+
+
+def test_job_id_appends_once_after_a_full_refresh_and_again_after_a_drop(project):
+    project.run_dbt("run --select events --full-refresh")
+    project.run_dbt("run --select events")
+    project.run_dbt("run --select events", "2027-01-02")
+    assert project.read_rows("events", "count(*)") == [(4,)]
+
+    project.run_sql(f"DROP TABLE {project.schema}.events")
+    project.run_dbt("run --select events", "2027-01-02")
+
+    assert project.read_rows("events", "day") == [("2027-01-02",)] * 2
+
+
+def test_job_id_survives_invalid_sql_and_a_corrected_input(project):
+    config = "{{ config(materialized='incremental', job_id='day-' ~ var('day')) }}"
+    source = f"{project.schema}.feed"
+    project.run_sql(f"CREATE TABLE {source} AS SELECT 'x' AS id")
+    project.write_model("typed", f"{config} SELECT 1 AS id")
+    project.run_dbt("run --select typed")
+    for column in ("misspelled", "id"):
+        project.write_model("typed", f"{config} SELECT {column} FROM {source}")
+        project.run_dbt("run --select typed", "2027-01-02", expected_status=1)
+
+    project.run_sql(f"UPDATE {source} SET id = '2'")
+    project.run_dbt("run --select typed", "2027-01-02")
+
+    assert project.read_rows("typed") == [(1,), (2,)]
+
+
+def test_runs_hooks_and_a_timestamp_snapshot(project):
+    log, source = f"{project.schema}.log", f"{project.schema}.rates_feed"
+    project.run_sql(
+        f"CREATE TABLE {log} (hook VARCHAR);"
+        f"CREATE TABLE {source} AS SELECT id, 10 AS rate,"
+        " TIMESTAMP '2027-01-01' AS updated_at FROM range(1, 4) AS ids(id)"
+    )
+    (project.directory / "snapshots/rate_history.sql").write_text(
+        f"""{{% snapshot rate_history %}}
+        {{{{ config(unique_key='id', strategy='timestamp', updated_at='updated_at',
+          hard_deletes='new_record',
+          pre_hook="INSERT INTO {log} VALUES ('pre')",
+          post_hook=after_commit("INSERT INTO {log} VALUES ('post')")) }}}}
+        FROM {source}
+        {{% endsnapshot %}}"""
+    )
+    project.run_dbt("snapshot --select rate_history")
+    project.run_sql(
+        f"UPDATE {source} SET rate = 20, updated_at = '2027-01-02' WHERE id = 1;"
+        f"DELETE FROM {source} WHERE id = 2"
+    )
+
+    for _ in range(2):
+        project.run_dbt("snapshot --select rate_history")
+
+    assert project.read_rows("rate_history", "id, rate, dbt_valid_to IS NULL") == [
+        (1, 10, False),
+        (1, 20, True),
+        (2, 10, False),
+        (2, 10, True),
+        (3, 10, True),
+    ]
+    assert project.read_rows("log") == [("post",)] * 3 + [("pre",)] * 3

@@ -110,12 +110,23 @@ class StagewriteAdapter(SQLAdapter):
         )
 
     @available
-    def append_once(
-        self, relation: BaseRelation, sql: str, job_id: str
-    ) -> AdapterResponse:
-        """Run `sql` under an id that names `job_id` and `relation`, and no invocation."""
-        digest = hashlib.sha256(str(relation).encode()).hexdigest()[:16]
-        return create_response(self.connections.run_script(sql, f"{job_id}-{digest}"))
+    def reads_own_table(self, sql: str) -> bool:
+        """Plan the write `sql`, and return whether it reads the table that it writes."""
+        return bool(self._explain_statement(sql).get("readsTable"))
+
+    @available
+    def append_once(self, sql: str, job_id: str, table_id: str) -> AdapterResponse:
+        """Run `sql` under an id that names `job_id` and `table_id`, and no invocation."""
+        # The id refuses any other text, so invalid SQL must fail before it is recorded.
+        self._explain_statement(sql)
+        digest = hashlib.sha256(table_id.encode()).hexdigest()[:16]
+        return create_response(
+            self.connections.run_script(sql, f"{job_id}-{digest}", should_restart=True)
+        )
+
+    def _explain_statement(self, sql: str) -> dict[str, Any]:
+        plan: dict[str, Any] = self.connections.run_script(f"EXPLAIN {sql}").explanation
+        return plan
 
     def _get_one_catalog(
         self, information_schema: Any, schemas: Iterable[str], used_schemas: Any

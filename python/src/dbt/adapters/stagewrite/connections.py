@@ -94,6 +94,9 @@ class StagewriteConnectionManager(BaseConnectionManager):
         fetch: bool = False,
         limit: int | None = None,
     ) -> tuple[AdapterResponse, agate.Table]:
+        # dbt sends this text before a hook that is configured with transaction=false.
+        if sql.strip() == "commit;":
+            return AdapterResponse(_message="OK"), empty_table()
         row_limit = limit if limit is not None and limit > 0 else None
         state = self.run_script(sql, row_limit=row_limit)
         if not fetch or state.result is None:
@@ -109,6 +112,7 @@ class StagewriteConnectionManager(BaseConnectionManager):
         *,
         row_limit: int | None = None,
         incremental: Literal["AUTOMATIC"] | None = None,
+        should_restart: bool = False,
     ) -> stagewrite.StatementResult:
         """Run `sql`. The default `job_id` is new, and names dbt's invocation."""
         with self.exception_handler(sql):
@@ -125,7 +129,9 @@ class StagewriteConnectionManager(BaseConnectionManager):
                 incremental=incremental,
             )
             return client.run_sql(
-                script, job_id or f"dbt-{get_invocation_id()}-{uuid.uuid4().hex}"
+                script,
+                job_id or f"dbt-{get_invocation_id()}-{uuid.uuid4().hex}",
+                should_restart=should_restart,
             )
 
 

@@ -8,6 +8,10 @@
   {% do adapter.drop_relation(staging_relation) %}
 {% endmacro %}
 
+{% macro stagewrite__get_columns_in_relation(relation) %}
+  {{ return(adapter.get_columns_in_relation(relation)) }}
+{% endmacro %}
+
 {% macro stagewrite__drop_table(relation) %}DROP TABLE IF EXISTS {{ relation }}{% endmacro %}
 
 {% macro stagewrite__drop_view(relation) %}DROP VIEW IF EXISTS {{ relation }}{% endmacro %}
@@ -38,13 +42,14 @@
   {{ compiled_code }}
 {% endmacro %}
 
-{% macro stagewrite_format_clauses() %}
+{% macro stagewrite_format_clauses(own_properties={}) %}
+  {% set properties = dict(config.get("properties") or {}, **own_properties) %}
   {% for key, clause in [("partition_by", "PARTITIONED BY"), ("sort_by", "SORTED BY")] if config.get(key) is not none %}
     {{ clause }} ({{ stagewrite_to_list(config.get(key)) | join(", ") }})
   {% endfor %}
-  {% if config.get("properties") %}
+  {% if properties %}
     WITH (
-      {% for key, value in config.get("properties").items() %}
+      {% for key, value in properties.items() %}
         {{ stagewrite_quote_literal(key) }} = {{ stagewrite_quote_literal(value | lower if value is boolean else value) }}{{ "," if not loop.last }}
       {% endfor %}
     )

@@ -10,24 +10,13 @@
     {% set script = create_table_as(false, relation, sql) %}
     {% do write(script) %}
     {% do store_result("main", response=adapter.refresh_table(script)) %}
-  {% elif strategy == "append" and config.get("job_id") and not should_full_refresh() %}
-    {# The text is the same whether or not the table exists, so that a retry of the first run is recognized. #}
-    {% set script %}
-      CREATE TABLE IF NOT EXISTS {{ relation }} {{ stagewrite_format_clauses() }} AS FROM ({{ sql }}
-      ) LIMIT 0;
-      INSERT INTO {{ relation }} BY NAME FROM ({{ sql }}
-      )
-    {% endset %}
-    {% do write(script) %}
-    {% do store_result("main", response=adapter.append_once(relation, script, config.get("job_id") | string)) %}
+  {% elif strategy == "append" and config.get("job_id") %}
+    {% do stagewrite_append_once(relation, sql, config.get("job_id") | string) %}
   {% elif not is_incremental() %}
     {% call statement("main") %}{{ create_table_as(false, relation, sql) }}{% endcall %}
   {% else %}
-    {% if strategy == "append" and relation | string not in sql %}
-      {% do exceptions.raise_compiler_error("An append to " ~ relation ~ " that does not read {{ this }} needs a job_id that names its data, or a retry would double its rows") %}
-    {% endif %}
     {% set columns = stagewrite_match_columns(relation, sql) %}
-    {% call statement("main") %}
+    {% set script %}
       {% if strategy == "append" %}
         INSERT INTO {{ relation }} BY NAME SELECT {{ columns | join(", ") }} FROM ({{ sql }}
         )
@@ -36,10 +25,32 @@
       {% else %}
         {{ stagewrite_format_replacement(relation, sql, keys, columns) }}
       {% endif %}
-    {% endcall %}
+    {% endset %}
+    {% if strategy == "append" and not adapter.reads_own_table(script) %}
+      {% do exceptions.raise_compiler_error("An append to " ~ relation ~ " that does not read {{ this }} needs a job_id that names its data, or a retry would double its rows") %}
+    {% endif %}
+    {% call statement("main") %}{{ script }}{% endcall %}
   {% endif %}
   {{ return(stagewrite_finish_relation(relation)) }}
 {% endmaterialization %}
+
+{# A script's id outlives its table, so it includes a property that differs for each new table. A full refresh records job_id in its own version. #}
+{% macro stagewrite_append_once(relation, sql, job_id) %}
+  {% do run_query("CREATE TABLE IF NOT EXISTS " ~ relation ~ stagewrite_format_clauses({"dbt.table-id": invocation_id}) ~ " AS FROM (" ~ sql ~ "\n) LIMIT 0") %}
+  {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
+  {% if should_full_refresh() %}
+    {% call statement("main") %}
+      CREATE OR REPLACE TABLE {{ relation }} {{ stagewrite_format_clauses({"dbt.full-refresh-job-id": job_id}) }} AS {{ sql }}
+    {% endcall %}
+  {% elif "'dbt.full-refresh-job-id' = " ~ stagewrite_quote_literal(job_id) in definition %}
+    {% do store_raw_result("main", message="published earlier by a full refresh", code="OK", rows_affected=0) %}
+  {% else %}
+    {% set script = "INSERT INTO " ~ relation ~ " BY NAME FROM (" ~ sql ~ "\n)" %}
+    {% set table_id = modules.re.findall("'dbt[.]table-id' = '([^']*)'", definition) | join %}
+    {% do write(script) %}
+    {% do store_result("main", response=adapter.append_once(script, job_id, relation ~ table_id)) %}
+  {% endif %}
+{% endmacro %}
 
 {# Applies on_schema_change, and returns the quoted names of the model's columns that the table then has. #}
 {% macro stagewrite_match_columns(relation, sql) %}
