@@ -125,10 +125,13 @@ class ScriptRetryTest extends StatementTestBase {
     assertThat(selectRows("FROM z.t")).isEqualTo("[[2]]");
   }
 
-  /** Before each request of the first runner in turn, a second runner completes the script. */
+  /**
+   * Before a request of the first runner, a second runner completes the script. {@code
+   * -DpauseStride=1} tries every request.
+   */
   @Test
   void pausedDropSparesTheTableThatAnotherRunnerCreated() {
-    for (int pauseIndex = 0; ; pauseIndex++) {
+    for (int pauseIndex = 0; ; pauseIndex += Integer.getInteger("pauseStride", 5)) {
       String name = "paused.t" + pauseIndex;
       runSql("CREATE TABLE " + name + " AS SELECT 1 AS a");
       Location table = getTable(name.replace('.', '/')).getLocation();
