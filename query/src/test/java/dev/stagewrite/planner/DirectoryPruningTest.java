@@ -185,6 +185,7 @@ class DirectoryPruningTest extends QueryTestBase {
         "SELECT count(*) AS n FROM (SELECT 'y' AS note) WHERE note IN (SELECT note FROM notes WHERE day = 2)",
         "SELECT 'y' AS note FROM notes WHERE day = 2 AND note = 'y'",
         "SELECT id, 'y' AS note, note || '!' AS loud FROM notes WHERE day = 2",
+        "SELECT id, 'y' AS note, note.upper() AS loud FROM notes WHERE day = 2",
         "SELECT note FROM (SELECT *, 'y' AS note FROM notes WHERE day = 2)",
         "SELECT count(*) AS n FROM notes NATURAL JOIN (SELECT 2 AS id, 'y' AS note) WHERE day = 2",
         "SELECT id, note FROM notes WHERE day = 2"

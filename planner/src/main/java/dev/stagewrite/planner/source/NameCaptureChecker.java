@@ -46,10 +46,14 @@ final class NameCaptureChecker {
     }
     List<Column> columns = requireNonNull(inputs.get(inputName));
     List<String> otherNames =
-        Stream.concat(
+        Stream.of(
                 query.findNodes(SqlExpression.ColumnReference.class).stream()
-                    .flatMap(reference -> reference.path().stream()),
-                joins.stream().flatMap(join -> join.usingColumns().stream()))
+                    .map(SqlExpression.ColumnReference::path),
+                // The parser leaves x in x.upper() among the qualifiers of the function.
+                query.findNodes(SqlExpression.Call.class).stream()
+                    .map(call -> call.path().subList(0, call.path().size() - 1)),
+                joins.stream().map(TableSource.JoinedTables::usingColumns))
+            .flatMap(paths -> paths.flatMap(List::stream))
             .map(SqlTypes::foldName)
             .distinct()
             .filter(
