@@ -62,4 +62,20 @@ public record Session(String timeZone, long nowMillis) {
         "CREATE OR REPLACE MACRO stagewrite_now() AS TIMESTAMPTZ "
             + Sql.quoteLiteral(Instant.ofEpochMilli(nowMillis)));
   }
+
+  /**
+   * Returns false if {@code sql} binds in a session's engine without the clock. Function names do
+   * not show that, because DuckDB's own macros, such as {@code ago}, read the clock too.
+   */
+  public boolean isClockReadBy(Engine engine, String sql) {
+    engine.execute("DROP MACRO stagewrite_now");
+    try {
+      engine.describeQuery(sql);
+      return false;
+    } catch (StagewriteException e) {
+      return true;
+    } finally {
+      defineClock(engine);
+    }
+  }
 }

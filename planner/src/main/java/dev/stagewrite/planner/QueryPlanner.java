@@ -156,8 +156,7 @@ public final class QueryPlanner {
                   .completion()
                   .apply(
                       DeepQueries.runTask(
-                          bound.sql(),
-                          () -> planBinding(request, binding, session, locator, engine)));
+                          bound.sql(), () -> planBinding(binding, session, locator, engine)));
           // An ALTER is planned without its table. A check that reads inputs is bound when it runs.
           if (job.definition().replacedDefinition() != null && bound.inputs().isEmpty()) {
             CheckBinder.bindChecks(
@@ -168,22 +167,12 @@ public final class QueryPlanner {
   }
 
   private JobDefinition planBinding(
-      QueryRequest request,
-      StatementBinder.Binding binding,
-      Session session,
-      InputLocator locator,
-      Engine engine) {
+      StatementBinder.Binding binding, Session session, InputLocator locator, Engine engine) {
     QueryRequest bound = binding.request();
     Optional<TableHead> head = binding.head();
     if (bound.incremental() != null) {
-      // A refresh may follow other parameters, but not another view or macro.
-      QueryRequest unbound =
-          bound
-              .withSql(request.sql() + String.join("\n", binding.definitions()))
-              .withChecks(request.checks())
-              .withParameters(request.parameters());
       RefreshPlanner refresh =
-          new RefreshPlanner(Table.at(environment, request.table()), unbound, session);
+          new RefreshPlanner(Table.at(environment, bound.table()), bound, session);
       return refresh.defineJob(
           defineJob(bound, head, session, locator, engine, Map.of(), refresh::planFullRun), head);
     }

@@ -47,7 +47,6 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +59,6 @@ final class RefreshPlanner {
    */
   private static final double MAXIMUM_COST_FRACTION = 0.5;
 
-  /** Matches every use of the clock. A false match only costs a second binding of the query. */
-  private static final Pattern CLOCK_PATTERN =
-      Pattern.compile(
-          "(?i)now|today|current_(date|time|local)|localtime|transaction_timestamp|\\bage\\b");
-
   private final Table table;
   private final QueryRequest request;
   private final Session session;
@@ -75,7 +69,7 @@ final class RefreshPlanner {
   private @Nullable Relation relation;
   private boolean breaksTies;
 
-  /** Takes the request with its parameters not yet bound. */
+  /** Takes the request with its parameters, views and macros expanded. */
   RefreshPlanner(Table table, QueryRequest request, Session session) {
     this.table = table;
     this.request = request;
@@ -202,7 +196,7 @@ final class RefreshPlanner {
     Map<String, RefreshInput> inputs = compareInputs(input -> compareFiles(input, previous));
     boolean hasOtherParameters = !previous.sql().equals(record.sql());
     boolean mayHaveOtherConstants =
-        hasOtherParameters || CLOCK_PATTERN.matcher(record.sql()).find();
+        hasOtherParameters || session.isClockReadBy(context.engine(), record.sql());
     if (!mayHaveOtherConstants
         && inputs.values().stream().allMatch(input -> input.changes().isIdentical())) {
       return defineUnchanged(jobs, base, record, "No input has changed");
@@ -223,6 +217,25 @@ final class RefreshPlanner {
           "The rows are computed from stored partial aggregates, and from %s of their input's %s files. %s"
               .formatted(plan.readFileCount(), plan.countFiles(), changes));
     }
+    try {
+      return planByKeys(jobs, base, record, query, inputs, mayHaveOtherConstants, changes);
+    } catch (FullRunException e) {
+      throw previous.chunks() == null
+          ? e
+          : new FullRunException(
+              "The stored partial aggregates are missing or outdated. " + e.getReason());
+    }
+  }
+
+  private JobDefinition planByKeys(
+      RefreshJobs jobs,
+      RefreshBase base,
+      RefreshRecord record,
+      RefreshableQuery query,
+      Map<String, RefreshInput> inputs,
+      boolean mayHaveOtherConstants,
+      String changes) {
+    RefreshRecord previous = base.record();
     if (previous.breaksTies() != breaksTies) {
       throw new FullRunException("The base version broke the query's ties in another way");
     }
@@ -437,6 +450,6 @@ final class RefreshPlanner {
                         name, changes.added().files().size(), changes.removed().files().size()));
           }
         });
-    return (hasOtherParameters ? text.add("the parameters") : text).toString();
+    return (hasOtherParameters ? text.add("parameters or literals") : text).toString();
   }
 }

@@ -19,6 +19,7 @@ import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
+import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.CheckRunner;
 import dev.stagewrite.query.inspect.TableQuery;
@@ -35,6 +36,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -47,6 +49,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrects a catalog's table that has a required column, delete files and two partition specs. */
@@ -130,6 +133,42 @@ class CatalogCorrectionTest {
                       "SELECT string_agg(id || ':' || amount, ' ' ORDER BY id) AS text FROM t")
                   .rows())
           .containsExactly(Map.of("text", "0:0 1:5 5:0 6:0 7:9"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT id FROM invoices, REQUIRED", "SELECT sum(id) AS id FROM invoices, AUTOMATIC"})
+  void refreshFollowsDeleteFilesOfAnotherEngine(String sql, IncrementalMode mode) throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      Table table = createTable(catalog);
+      Location result = Location.parse("iceberg://lake/billing/result");
+      BiConsumer<String, Integer> refreshAndCheckSum =
+          (jobId, expectedSum) -> {
+            runJob(
+                QueryRequest.of(jobId, result, sql, Map.of("invoices", List.of(LOCATION)))
+                    .withIncremental(mode));
+            assertThat(
+                    new TableQuery(environment)
+                        .runQuery(result, null, "SELECT sum(id)::VARCHAR AS total FROM t")
+                        .rows())
+                .containsExactly(Map.of("total", expectedSum.toString()));
+          };
+      String template = "SELECT range AS id, 0 AS amount FROM range(%s)";
+      runJob(QueryRequest.of("first", LOCATION, template.formatted("1, 4"), Map.of()));
+      runJob(
+          QueryRequest.of("second", LOCATION, template.formatted("10, 12"), Map.of())
+              .withMode(WriteMode.APPEND));
+      refreshAndCheckSum.accept("full", 27);
+
+      deleteByEquality(table, 1);
+      refreshAndCheckSum.accept("deleted", 26);
+      runJob(
+          QueryRequest.of("third", LOCATION, template.formatted("1, 3"), Map.of())
+              .withMode(WriteMode.APPEND));
+      refreshAndCheckSum.accept("appended", 29);
+      deleteByEquality(table, 2);
+      runJob(QueryRequest.ofCompaction("compact", LOCATION));
+      refreshAndCheckSum.accept("compacted", 25);
     }
   }
 

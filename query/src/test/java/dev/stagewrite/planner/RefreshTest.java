@@ -81,7 +81,8 @@ class RefreshTest extends RefreshTestBase {
     assertFullRun(TOTALS, "does not exist yet");
     List<Location> files = listDataFiles("result");
 
-    assertMethod(TOTALS, UNCHANGED);
+    assertThat(refreshAndCompare(TOTALS))
+        .isEqualTo(new RefreshReport(UNCHANGED, "No input has changed"));
     compactTable("events");
     assertMethod(TOTALS, UNCHANGED);
 
@@ -369,11 +370,12 @@ class RefreshTest extends RefreshTestBase {
     }
   }
 
-  @Test
-  void movedClockRecomputesOnlyTheRowsThatCrossItsFilter() {
+  @ParameterizedTest
+  @ValueSource(strings = {"now() - INTERVAL 2 DAY", "ago(INTERVAL 2 DAY)"})
+  void movedClockRecomputesOnlyTheRowsThatCrossItsFilter(String limitSql) {
     appendDays(0, 4);
     QueryRequest request =
-        createRefresh("SELECT id FROM events WHERE event_time >= now() - INTERVAL 2 DAY", "events")
+        createRefresh("SELECT id FROM events WHERE event_time >= " + limitSql, "events")
             .withIncremental(IncrementalMode.REQUIRED);
     for (int day = 3; day <= 4; day++) {
       Instant now = Instant.parse("2027-03-0" + day + "T12:00:00Z");
@@ -382,8 +384,22 @@ class RefreshTest extends RefreshTestBase {
 
       assertThat(getReport(job).method()).isEqualTo(day == 3 ? FULL : INCREMENTAL);
       fixture.assertSameRows(
-          job.getTable(), request.sql().replace("now()", "TIMESTAMPTZ '" + now + "'"));
+          job.getTable(),
+          request.sql().replace(limitSql, "TIMESTAMPTZ '" + now + "' - INTERVAL 2 DAY"));
     }
+  }
+
+  /** A script's parameters, and the variables of a dbt model, reach the planner as literals. */
+  @Test
+  void stringLiteralMayMoveOnlyInAFilterOnAnInput() {
+    String template = "SELECT id, '%s' AS label FROM events WHERE event_time < '2027-03-0%s'";
+    appendDays(0, 4);
+    refreshAndCompare(createRefresh(template.formatted("old", 2), "events"));
+
+    assertMethod(createRefresh(template.formatted("old", 4), "events"), INCREMENTAL);
+    assertMethod(
+        createRefresh(template.formatted("old", 4) + " -- A comment", "events"), UNCHANGED);
+    assertFullRun(createRefresh(template.formatted("new", 4), "events"), "more than a filter");
   }
 
   @Test
@@ -441,7 +457,7 @@ class RefreshTest extends RefreshTestBase {
     Location state = StateSink.readFile(runRequest(request)).orElseThrow().location();
     fixture.getStore().putObject(state, Payload.of(new byte[100]), WriteCondition.NONE);
     appendDays(3, 4);
-    assertFullRun(request, "No result column");
+    assertFullRun(request, "partial aggregates are missing or outdated. No result column");
     appendDays(4, 5);
     assertMethod(request, INCREMENTAL);
 

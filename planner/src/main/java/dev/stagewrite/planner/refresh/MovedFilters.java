@@ -70,7 +70,8 @@ final class MovedFilters {
 
   private static void requireEqual(boolean isEqual) {
     if (!isEqual) {
-      throw new FullRunException("A parameter or the clock changes more than a filter on an input");
+      throw new FullRunException(
+          "A parameter, a literal or the clock changes more than a filter on an input");
     }
   }
 

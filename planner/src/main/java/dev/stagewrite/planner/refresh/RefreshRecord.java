@@ -9,12 +9,15 @@ import dev.stagewrite.engine.EngineVersion;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.plan.Session;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.sql.statement.SqlLexer;
+import dev.stagewrite.sql.statement.Token;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,17 +52,25 @@ public record RefreshRecord(
   private static final RecordFormat<RefreshRecord> FORMAT =
       RecordFormat.of(ATTACHMENT_NAME, RefreshRecord.class);
   private static final Pattern ROW_OPTION_PATTERN =
-      Pattern.compile("(?s)sql|time-zone|(csv|json)-option .*");
+      Pattern.compile("(?s)time-zone|(csv|json)-option .*");
 
   /** Returns the value of {@code release} in this process. */
   public static String formatRelease() {
     return "Stagewrite " + Release.readVersion() + " with DuckDB " + EngineVersion.CURRENT;
   }
 
-  /** Returns the value of {@code options} for a request whose parameters are not bound yet. */
+  /**
+   * Returns the value of {@code options} for a request whose parameters, views and macros are
+   * expanded. The SQL lacks its string literals, because {@link MovedFilters} compares those.
+   */
   public static Map<String, String> selectOptions(QueryRequest request) {
     Map<String, String> options = new TreeMap<>(request.toOptions());
     options.keySet().removeIf(name -> !ROW_OPTION_PATTERN.matcher(name).matches());
+    options.put(
+        "sql",
+        SqlLexer.listTokens(request.sql()).stream()
+            .map(token -> token.kind() == Token.Kind.STRING ? "?" : token.text())
+            .collect(Collectors.joining(" ")));
     return options;
   }
 

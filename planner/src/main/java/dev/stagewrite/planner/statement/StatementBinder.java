@@ -40,18 +40,9 @@ public final class StatementBinder {
    * What the planner plans.
    *
    * @param completion converts the planned job to that of the statement
-   * @param definitions the texts of the views and macros that were expanded
    */
   public record Binding(
-      QueryRequest request,
-      Optional<TableHead> head,
-      UnaryOperator<JobDefinition> completion,
-      List<String> definitions) {
-    Binding(
-        QueryRequest request, Optional<TableHead> head, UnaryOperator<JobDefinition> completion) {
-      this(request, head, completion, List.of());
-    }
-  }
+      QueryRequest request, Optional<TableHead> head, UnaryOperator<JobDefinition> completion) {}
 
   private final Environment environment;
   private final Engine engine;
@@ -82,8 +73,7 @@ public final class StatementBinder {
     return new Binding(
         binder.resolver.addInputs(binding.request().withChecks(checks)),
         binding.head(),
-        binding.completion(),
-        binder.resolver.listDefinitions());
+        binding.completion());
   }
 
   /** Returns the mode of the job of {@code statement}. */

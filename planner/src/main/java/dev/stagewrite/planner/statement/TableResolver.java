@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -59,7 +58,6 @@ public final class TableResolver {
   private final Map<Source, String> inputNames = new LinkedHashMap<>();
   private final Map<QualifiedName, Optional<String>> views = new HashMap<>();
   private final Map<QualifiedName, Optional<Macro>> macros = new HashMap<>();
-  private final Map<Location, String> definitions = new TreeMap<>();
   private final Set<Location> expandingDefinitions = new HashSet<>();
 
   /** The inputs of {@code request} hide the tables of their names. */
@@ -101,11 +99,6 @@ public final class TableResolver {
           }
         });
     return resolved.withInputs(inputs).withInputVersions(versions);
-  }
-
-  /** Returns the location and the text of each view and macro that this resolver has expanded. */
-  List<String> listDefinitions() {
-    return definitions.entrySet().stream().map(Object::toString).toList();
   }
 
   private Query parseQuery(String sql) {
@@ -214,7 +207,6 @@ public final class TableResolver {
     return expandDefinition(
         ObjectKind.VIEW,
         name,
-        sql,
         () -> {
           String resolved = resolveText(sql, this::parseQuery, Set.of(), table -> true);
           return DeepQueries.runTask(
@@ -259,14 +251,11 @@ public final class TableResolver {
     return expandDefinition(
         ObjectKind.MACRO,
         name,
-        sql,
         () -> DeepQueries.runTask(sql, () -> Macro.parse(engine, sql, this::findMacro)));
   }
 
-  private <T> T expandDefinition(
-      ObjectKind kind, QualifiedName name, String sql, Supplier<T> expansion) {
+  private <T> T expandDefinition(ObjectKind kind, QualifiedName name, Supplier<T> expansion) {
     Location location = warehouse.locateDefinition(kind, name);
-    definitions.put(location, sql);
     if (!expandingDefinitions.add(location)) {
       throw StagewriteException.ofInvalidInput(
           "%s %s refers to itself", Warehouse.formatKind(kind), name);
