@@ -95,6 +95,7 @@ class RowStatementTest {
           MERGE INTO stagewrite_target AS t USING s ON t.id = s.id WHEN NOT MATCHED AND s.id = 333 THEN ERROR concat('unknown ', s.id) | DATA_ERROR | unknown 333
           MERGE INTO stagewrite_target AS t USING s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id) VALUES (t.id) | INVALID_INPUT | "t"
           MERGE INTO stagewrite_target AS t USING (SELECT id FROM s) note ON t.id = note.id WHEN NOT MATCHED THEN INSERT (note) VALUES (note::VARCHAR) | INVALID_INPUT | 'note' in a NOT MATCHED clause
+          MERGE INTO stagewrite_target AS t USING s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id) VALUES ((SELECT s.id + id FROM (SELECT {'id': 1} AS s))) | INVALID_INPUT | alias 's' another meaning
           """)
   void failureNamesNothingGeneratedAndChangesNoRow(
       String sql, ErrorCode code, String expectedMessage) {

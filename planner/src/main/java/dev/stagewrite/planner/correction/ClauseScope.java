@@ -50,6 +50,7 @@ record ClauseScope(Engine engine, String withClause, Side visibleSide, Side hidd
       String sql = prefix + String.join(SEPARATOR, qualified) + suffix;
       SqlError error = BoundPlan.findBindingError(engine, sql).orElse(null);
       if (error == null) {
+        checkSameBinding(expressions, qualified);
         return qualified;
       }
       Matcher ambiguity = AMBIGUITY_PATTERN.matcher(error.message());
@@ -75,6 +76,24 @@ record ClauseScope(Engine engine, String withClause, Side visibleSide, Side hidd
       qualified.set(
           index, new StringBuilder(qualified.get(index)).insert(offset, alias + ".").toString());
     }
+  }
+
+  /** An inner struct with the name of the alias could capture a qualified column. */
+  private void checkSameBinding(List<String> expressions, List<String> qualified) {
+    if (!qualified.equals(expressions)
+        && !bindExpressions(qualified).equals(bindExpressions(expressions))) {
+      throw StagewriteException.ofInvalidInput(
+          "A NOT MATCHED clause gives the alias '%s' another meaning. Choose another alias",
+          visibleSide.aliases().get(0));
+    }
+  }
+
+  private List<Object> bindExpressions(List<String> expressions) {
+    return BoundPlan.bindSql(
+            engine,
+            "%sSELECT %s FROM %s"
+                .formatted(withClause, String.join(SEPARATOR, expressions), visibleSide.sql()))
+        .listStructure();
   }
 
   private boolean canQualify(String name) {
