@@ -53,6 +53,9 @@ public final class LoadDriver implements AutoCloseable {
   /** The part of a table's name that says that it has a sort order. */
   static final String SORTED_TABLE_NAME = "sorted";
 
+  /** The table whose deletes never upgrade it to format version 3. */
+  static final String VERSION_2_TABLE_NAME = "single";
+
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
   private static final List<WriteMode> MODES =
       List.of(
@@ -99,7 +102,8 @@ public final class LoadDriver implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(TlsSetup.createClientContext(variables))
             .build();
-    List<String> names = new ArrayList<>(List.of("shared", "single", SORTED_TABLE_NAME));
+    List<String> names =
+        new ArrayList<>(List.of("shared", VERSION_2_TABLE_NAME, SORTED_TABLE_NAME));
     if (hasLargeJobs) {
       names.addAll(List.of("large", "wide", "exchange"));
     }

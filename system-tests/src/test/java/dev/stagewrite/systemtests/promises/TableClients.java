@@ -58,6 +58,7 @@ final class TableClients {
   private final History history;
   private final RecordingReader reader;
   private final List<JobSpecification> submittedJobs = new CopyOnWriteArrayList<>();
+  private final Set<JobSpecification> jobsWithDeletedInput = ConcurrentHashMap.newKeySet();
   private final Set<String> plannedJobIds = ConcurrentHashMap.newKeySet();
   private final AtomicInteger commitCount = new AtomicInteger();
   private final AtomicInteger zombieWriteCount = new AtomicInteger();
@@ -157,7 +158,9 @@ final class TableClients {
     if (call.result() != null) {
       commitCount.incrementAndGet();
     }
-    changeInput(Event.Operation.DELETE_INPUT, job, input::deleteFirstFile);
+    if (changeInput(Event.Operation.DELETE_INPUT, job, input::deleteFirstFile)) {
+      jobsWithDeletedInput.add(job);
+    }
   }
 
   private Event.Call stageAndRestartJob(JobSpecification job) {
@@ -259,6 +262,10 @@ final class TableClients {
    * Repeats every job id, cleans up, reads every retained version, and records what else remains.
    */
   void auditTable() {
+    // A store node that was paused can apply a timed-out upload after the file's deletion. The
+    // input has then changed, and a repeated job must be refused.
+    jobsWithDeletedInput.forEach(
+        job -> changeInput(Event.Operation.DELETE_INPUT, job, input::deleteFirstFile));
     table
         .getEnvironment()
         .parallelism()
@@ -306,7 +313,10 @@ final class TableClients {
     return switch (job.mode()) {
       case DELETE ->
           createDelete(job)
-              .withProperties(job.getDeleteProperties())
+              .withProperties(
+                  getName().contains(LoadDriver.VERSION_2_TABLE_NAME)
+                      ? Map.of()
+                      : job.getDeleteProperties())
               .withBroadcastLimitBytes(job.getBroadcastLimitBytes());
       case COMPACT -> QueryRequest.ofCompaction(job.jobId(), table.getLocation());
       case UPSERT -> createQuery(job).withUpsertKeys(List.of("region"));
