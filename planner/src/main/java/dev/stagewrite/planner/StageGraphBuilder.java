@@ -25,6 +25,8 @@ import dev.stagewrite.plan.TableSink;
 import dev.stagewrite.sql.guard.UtcRewriter;
 import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.Expression;
+import dev.stagewrite.sql.relation.Join;
+import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.PlanExporter;
 import dev.stagewrite.sql.relation.Relation;
@@ -513,13 +515,29 @@ final class StageGraphBuilder {
     // phases.
     // Compressed keys are no longer dictionary vectors, which an aggregate hashes once for each
     // entry.
-    return Stream.concat(
-            Stream.of(
+    List<String> names =
+        new ArrayList<>(
+            List.of(
                 "join_order",
                 "common_subplan",
                 "aggregate_function_rewriter",
-                "compressed_materialization"),
-            hasLongList ? Stream.empty() : Stream.of("in_clause"))
-        .toList();
+                "compressed_materialization"));
+    if (!hasLongList) {
+      names.add("in_clause");
+    }
+    // DuckDB estimates one group for each row, and would build its hash table of the rows.
+    if (operators.stream().anyMatch(StageGraphBuilder::joinsRowsToTheirGroups)) {
+      names.add("build_side_probe_side");
+    }
+    return List.copyOf(names);
+  }
+
+  private static boolean joinsRowsToTheirGroups(Operator operator) {
+    return operator instanceof Join join
+        && join.type() == JoinType.INNER
+        && join.right()
+            .streamOperators()
+            .anyMatch(
+                right -> right instanceof Aggregate groups && groups.input().equals(join.left()));
   }
 }

@@ -188,6 +188,15 @@ class HotKeyTest {
   }
 
   @Test
+  void fixesTheBuildSideOnlyInTheStageThatSelectsBorderRows() {
+    Job job = runQuery("SELECT lag(id) OVER (PARTITION BY hot ORDER BY id) AS a FROM e", 1);
+    assertThat(QueryPlan.of(job).stages())
+        .filteredOn(stage -> stage.hints().disabledOptimizers().contains("build_side_probe_side"))
+        .extracting(StagePlan::description)
+        .containsExactly("for hot keys: aggregate, inner join");
+  }
+
+  @Test
   void givesRangesNoSecondPlan() {
     assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())
         .noneMatch(stage -> stage.sql().contains("lag(") && stage.hotKeys() != null);
