@@ -301,6 +301,15 @@ SELECT round(avg(q), 2), round(sum(w / 3), 2) FROM (SELECT quantile_cont(x, 0.5)
 SELECT list_transform(list(x ORDER BY x), lambda item: round(item / 3, 2)) FROM (VALUES (3.015), (6.000)) v(x)
 -- [1.01, 2.0]
 
+SELECT quantile_cont(x, 0.3) AS q, mad(x) AS m, q * 2, m * 2 FROM (VALUES (1.00), (1.01)) v(x) HAVING q > 1 AND m > 0
+-- 1.003|0.0050|2.006|0.0100
+
+SELECT x, quantile_cont(x, 0.3) OVER () AS q FROM (VALUES (1.00), (1.01)) v(x) QUALIFY x > q
+-- 1.01|1.003
+
+SELECT mad(x::DECIMAL(38, 18)) OVER () FROM (VALUES (1.00), (2.01)) v(x)
+-- error: too far apart for their scale
+
 SELECT quantile_cont(x::DECIMAL(38, 18), 0.3) OVER () FROM (VALUES (1.00), (2.01)) v(x)
 -- error: too far apart for their scale
 

@@ -1,6 +1,7 @@
 package dev.stagewrite.sql.arithmetic;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
@@ -10,6 +11,7 @@ import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.rewrite.RewriteRule;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
+import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import java.util.Set;
 
 /**
@@ -23,8 +25,12 @@ public final class DecimalQuantileRule {
       new RewriteRule(
           "decimal_quantiles", DecimalQuantileRule::rewriteQuery, CommonTypeRule::differInDigits);
 
-  private static final String FAILURE_SQL =
-      "error('Cannot interpolate this %s of decimals exactly, because the values are too far apart for their scale. Cast them to a smaller scale, or to DOUBLE for floating-point arithmetic')";
+  /**
+   * A cast of this text fails the query. With {@code error()}, which is volatile, DuckDB would
+   * refuse a reference to the result's alias.
+   */
+  private static final String FAILURE_MESSAGE =
+      "Cannot interpolate this quantile or mad of decimals exactly, because the values are too far apart for their scale. Cast them to a smaller scale, or to DOUBLE for floating-point arithmetic";
 
   /** The unscaled value of a decimal. */
   private static final String UNSCALED_SQL = "replace((%s)::VARCHAR, '.', '')::DOUBLE";
@@ -44,11 +50,11 @@ public final class DecimalQuantileRule {
    * cast from text rounds the guard digit.
    */
   private static final String INTERPOLATION_SQL =
-      "CASE WHEN %3$s = 0 THEN %2$s * %5$s WHEN ("
+      "CASE WHEN %3$s = 0 THEN %2$s * %5$s ELSE cast_to_type(CASE WHEN ("
           + UNSCALED_SQL.formatted("abs(%1$s - %2$s)")
           + " + 5) * %4$s >= if(%3$s + %6$s > 1, 1 - %3$s, %3$s) * 2.5e15 THEN "
-          + FAILURE_SQL.formatted("quantile")
-          + " ELSE cast_to_type(%1$s::VARCHAR, %2$s * %5$s) END";
+          + Sql.quoteLiteral(FAILURE_MESSAGE)
+          + " ELSE %1$s::VARCHAR END, %2$s * %5$s) END";
 
   /** Interpolates the sorted list {@code $1} at a decimal position, which counts from 0. */
   private static final String LIST_INTERPOLATION_SQL =
@@ -59,11 +65,11 @@ public final class DecimalQuantileRule {
 
   /** Half of a difference below 2^53 units is exact in floating point. */
   private static final String DEVIATION_TEMPLATE =
-      "CASE WHEN "
+      "cast_to_type(CASE WHEN "
           + UNSCALED_SQL.formatted("$3 - $2")
           + " >= 9e13 THEN "
-          + FAILURE_SQL.formatted("mad")
-          + " ELSE $1 END";
+          + Sql.quoteLiteral(FAILURE_MESSAGE)
+          + " ELSE $1::VARCHAR END, $1)";
 
   private final QueryEditor editor;
   private final TypeResolver types;
@@ -78,7 +84,10 @@ public final class DecimalQuantileRule {
         Expressions.toIdentitySet(
             context.findNodes(Call.class).stream()
                 .flatMap(call -> Let.find(call).stream())
-                .filter(let -> let.body().hasNode(Call.class, call -> call.hasName("error")))
+                .filter(
+                    let ->
+                        let.body()
+                            .hasNode(Literal.class, Literal.ofString(FAILURE_MESSAGE)::equals))
                 .map(let -> let.bindings().get(0).expression()));
   }
 
