@@ -149,6 +149,8 @@ class RefreshTest extends RefreshTestBase {
         "not partitioned; SELECT id, sum(amount) OVER (ORDER BY id) AS running FROM events",
         "has no equality; SELECT id FROM events WHERE amount > (SELECT avg(amount) FROM events)",
         "chooses among tied rows; SELECT id, top FROM events JOIN (SELECT customer, arg_max(id, id) AS top FROM events GROUP BY 1) USING (customer)",
+        "floating-point; WITH totals AS (SELECT shipment, sum(amount::DOUBLE / 7) AS total FROM events GROUP BY 1) SELECT shipment FROM totals JOIN totals other USING (shipment, total)",
+        "floating-point; SELECT id FROM (SELECT id, sum(amount::DOUBLE / 7) OVER (PARTITION BY shipment) AS total FROM events) totals WHERE EXISTS (FROM events WHERE id = totals.id AND amount < total + id)",
         "recursive CTE; WITH RECURSIVE ids AS (SELECT id FROM events UNION SELECT id // 2 FROM ids) FROM ids"
       })
   void unprovableQueryRunsInFull(String reason, String sql) {
@@ -157,6 +159,19 @@ class RefreshTest extends RefreshTestBase {
     appendDays(2, 3);
 
     assertFullRun(createRefresh(sql, "events"), reason);
+  }
+
+  @Test
+  void sharedAggregateWithoutRoundingErrorsIsRefreshed() {
+    QueryRequest request =
+        createRefresh(
+            "WITH totals AS (SELECT shipment, sum(amount) AS total, max(amount::DOUBLE) AS largest FROM events GROUP BY 1) SELECT shipment FROM totals JOIN totals other USING (shipment, total, largest)",
+            "events");
+    appendDays(0, 2);
+    refreshAndCompare(request);
+    appendDays(2, 3);
+
+    assertMethod(request, INCREMENTAL);
   }
 
   @Test

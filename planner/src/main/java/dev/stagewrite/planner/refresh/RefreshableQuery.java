@@ -47,6 +47,24 @@ public final class RefreshableQuery {
             new Relation(
                 expandOperator(original.operator()), original.columns(), original.order()));
     types.addColumns(relation.operator());
+    checkRoundedColumns();
+  }
+
+  /**
+   * The copies of an expanded query have the same column names. Each adds its values in another
+   * order, so a comparison of two copies, such as {@code total = max(total)}, could lose rows.
+   */
+  private void checkRoundedColumns() {
+    List<String> columns =
+        relation
+            .operator()
+            .streamOperators()
+            .flatMap(operator -> RowChoices.streamRoundedColumns(operator, types))
+            .toList();
+    if (Set.copyOf(columns).size() < columns.size()) {
+      throw new FullRunException(
+          "The query reads a floating-point aggregate twice, through a CTE or a correlated subquery");
+    }
   }
 
   /** Refuses a query that gives other rows in each run, even on the same files. */

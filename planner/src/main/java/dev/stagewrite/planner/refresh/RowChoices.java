@@ -18,6 +18,7 @@ import dev.stagewrite.sql.relation.Window;
 import dev.stagewrite.sql.relation.WindowCall;
 import dev.stagewrite.sql.syntax.Over;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,10 @@ final class RowChoices {
           "count(_star|_?if)?|f?sum|sum_no_overflow|sumkahan|kahan_sum|f?avg|mean|min|max|product|bool_(and|or)"
               + "|bit_(and|or|xor)|median|mad|quantile(_cont|_disc)?|stddev(_pop|_samp)?|var(iance|_pop|_samp)"
               + "|corr|covar_(pop|samp)|regr_\\w+|skewness|kurtosis(_pop)?|sem|entropy|histogram|approx_count_distinct");
+
+  /** The functions that select among their values, and so accumulate no rounding error. */
+  private static final Pattern SELECTING_FUNCTION_PATTERN =
+      Pattern.compile("min|max|median|quantile(_cont|_disc)?|lag|lead|(first|last|nth)_value");
 
   private static final String[] RANK_FUNCTIONS = {
     "rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist"
@@ -64,6 +69,25 @@ final class RowChoices {
       return window.calls().values().stream().anyMatch(call -> makesChoice(window, call));
     }
     return !operator.listKeyColumns().containsAll(operator.listColumns());
+  }
+
+  /** Returns the results of {@code operator} whose last digits follow the order of its rows. */
+  static Stream<String> streamRoundedColumns(Operator operator, ColumnTypes types) {
+    Map<String, String> functionNames = new HashMap<>();
+    if (operator instanceof Aggregate aggregate) {
+      aggregate.calls().forEach((column, call) -> functionNames.put(column, call.name()));
+    } else if (operator instanceof Window window) {
+      window
+          .calls()
+          .forEach(
+              (column, call) ->
+                  functionNames.put(
+                      column,
+                      WindowCall.find(call).map(found -> found.call().getName()).orElse("")));
+    }
+    functionNames.values().removeIf(SELECTING_FUNCTION_PATTERN.asMatchPredicate());
+    return functionNames.keySet().stream()
+        .filter(column -> types.getType(column).isFloatingPoint());
   }
 
   /** Returns whether the rows of {@code operator} that have equal {@code keys} are equal. */
