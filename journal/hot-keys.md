@@ -18,7 +18,8 @@ over those. That one rule covers every chain of operators. The second plan reads
 One stage record holds the selection, and all other stages copy it from there, so they agree whichever process decides them.
 
 The union of both plans is a stage without batches, whose SQL the consumer's record takes over. A union in the consumer's own SQL would have changed its reproducibility,
-its heap join and the analysis of the file layout for uniform data too.
+its heap join and the analysis of the file layout for uniform data too. Code that changes a consumer's SQL must change both, with `HotKeyVariants.mapSql`. The consumer's role has the hash
+of its SQL, so a change of only one fails the job, whether or not a key is hot.
 
 ## Joins
 
@@ -30,7 +31,11 @@ A salt for NULL keys was rejected, because every full join would compare one mor
 
 Ranks and running aggregates merge the totals of other ranges. `lag` and bounded frames get copies of the border rows. The former rewrite kept ties in one range,
 so an order by a date had at most one batch for each day. Now a value that several bounds share gets ranges of its own, and a random number divides its rows.
-The same number breaks ties wherever two batches must agree on an order.
+A second random number breaks ties within a range wherever two batches must agree on an order. One number for both would be too coarse: among 10 billion peers, a row shares
+its 53 bits with another with a probability of one in a million, and there are up to 250,000 borders. With two, that is the probability for all borders together, for each row that a frame reaches.
+
+The stage that selects the border rows joins each row to the limits of its range. DuckDB built that join's hash table of the rows, which share a few keys. Fixing the build side
+cut the join of 1 million rows from 680 ms to 138 ms on one thread.
 
 A `RANGE` offset needs all rows within a distance. With even ranges, a frame of a quarter of the data would copy each row to a quarter of all ranges. So the bounds are
 thinned to the frame's width, which limits the copies and also the parallelism. Totals for the ranges that lie wholly within every frame would lift that limit for

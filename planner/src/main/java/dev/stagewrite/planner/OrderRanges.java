@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  *
  * @param range the column with the index of a row's range
  * @param block the column with the first range of its block
- * @param tieBreaker the column with a random number, by which peers follow the order of the ranges
+ * @param tieBreaker the column with a random number from 0 to below 1 that orders the peers of one
+ *     range
  */
 record OrderRanges(
     PlanningContext context,
@@ -65,7 +66,7 @@ record OrderRanges(
     return Operator.mergeColumns(keys, List.of(range));
   }
 
-  /** Returns the order in which no rows tie. */
+  /** Returns the order in which no rows of one range tie. */
   List<OrderKey> listTotalOrder() {
     return Stream.concat(orders.stream(), Stream.of(new SortKey(tieBreaker, false, false).toTree()))
         .toList();
@@ -113,11 +114,15 @@ record OrderRanges(
   Subplan assignRanges(ExchangePlanner exchanges, Subplan input, long maximumRangeCount) {
     BoundedRows bounded = addBounds(exchanges, input, maximumRangeCount, 0);
     String position = context.factory().createColumn();
+    // If one number also chose the range, a range would have too few distinct tie breakers.
+    String fraction = context.factory().createColumn();
+    Map<String, Expression> randomNumbers = new LinkedHashMap<>();
+    randomNumbers.put(fraction, Expression.of("random()").markVolatile());
+    randomNumbers.put(tieBreaker, Expression.of("random()").markVolatile());
     Subplan located =
         Subplans.addColumns(
-            Subplans.addColumns(
-                bounded.rows(), Map.of(tieBreaker, Expression.of("random()").markVolatile())),
-            Map.of(position, bounded.findRange(createRangeKey(orders), ofColumn(tieBreaker))));
+            Subplans.addColumns(bounded.rows(), randomNumbers),
+            Map.of(position, bounded.findRange(createRangeKey(orders), ofColumn(fraction))));
     Map<String, Expression> items = new LinkedHashMap<>();
     items.put(range, extractRange(ofColumn(position)));
     items.put(block, Expression.of("CAST(%s >> 32 AS INTEGER)", ofColumn(position)));

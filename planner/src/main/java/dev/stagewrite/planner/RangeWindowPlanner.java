@@ -253,7 +253,8 @@ final class RangeWindowPlanner {
     String frame =
         " ROWS BETWEEN %s PRECEDING AND %s FOLLOWING"
             .formatted(reach.followingCount(), reach.precedingCount());
-    List<Expression> terms = ranges.createTerms(ranges.listTotalOrder());
+    List<Expression> terms = new ArrayList<>(List.of(range));
+    terms.addAll(ranges.createTerms(ranges.listTotalOrder()));
     Map<String, Expression> calls = new LinkedHashMap<>();
     calls.put(
         firstRange,
@@ -270,13 +271,18 @@ final class RangeWindowPlanner {
                 Map.of(target, unnestSeries(firstRange, lastRange))),
             Expression.of("%s <> %s", ofColumn(target), range));
     List<String> columns = new ArrayList<>(rows.root().listColumns());
-    columns.remove(ranges.range());
+    columns.removeAll(List.of(ranges.range(), ranges.tieBreaker()));
+    // The shift sorts a copy before or after its peers in the target range.
+    String shifted = factory.createColumn();
+    Expression shift =
+        Expression.of("%s + (%s - %s)", ofColumn(ranges.tieBreaker()), range, ofColumn(target));
+    Map<String, Expression> items = new LinkedHashMap<>();
+    items.put(ranges.range(), Expression.of("CAST(%s AS INTEGER)", ofColumn(target)));
+    items.put(ranges.tieBreaker(), ofColumn(shifted));
     return exchanges.exchangeRows(
         copies
-            .selectColumns(Operator.mergeColumns(columns, List.of(target)), Map.of())
-            .selectColumns(
-                columns,
-                Map.of(ranges.range(), Expression.of("CAST(%s AS INTEGER)", ofColumn(target)))),
+            .selectColumns(Operator.mergeColumns(columns, List.of(target)), Map.of(shifted, shift))
+            .selectColumns(columns, items),
         ReadMode.PARTITIONED,
         List.of(ranges.range()));
   }

@@ -196,6 +196,20 @@ class HotKeyTest {
         .containsExactly("for hot keys: aggregate, inner join");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PARTITION BY hot ORDER BY day", "PARTITION BY few", "ORDER BY s DESC"})
+  void callsAgreeOnOneOrderOfPeers(String window) {
+    runQuery(
+        """
+        SELECT count(p) AS a, sum(p * (r - 1)) - sum(id * r) FILTER (r <= n - 1) AS b,
+          sum(x * (r + 90)) - sum(id * r) FILTER (r > 90) AS c
+        FROM (SELECT id, lag(id) OVER w AS p, lead(id, 90) OVER w AS x, row_number() OVER w AS r,
+            count(*) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS n
+          FROM e WINDOW w AS (%s))"""
+            .formatted(window),
+        1);
+  }
+
   @Test
   void givesRangesNoSecondPlan() {
     assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())
