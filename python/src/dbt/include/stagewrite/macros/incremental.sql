@@ -109,7 +109,10 @@
     SELECT *, false AS dbt_deletes FROM dbt_new_rows
     UNION ALL BY NAME
     SELECT DISTINCT {{ keys | join(", ") }}, true AS dbt_deletes FROM dbt_new_rows
-  ) AS DBT_INTERNAL_SOURCE ON DBT_INTERNAL_SOURCE.dbt_deletes AND {{ stagewrite_format_condition(keys) }}
+  ) AS DBT_INTERNAL_SOURCE
+  {# The right side is always true. It makes the flag a join key; a plain condition would be tested for each pair of an old and a new row with one key. #}
+  ON DBT_INTERNAL_SOURCE.dbt_deletes = (DBT_INTERNAL_DEST.{{ keys[0] }} IS NULL OR DBT_INTERNAL_DEST.{{ keys[0] }} IS NOT NULL)
+    AND {{ stagewrite_format_condition(keys) }}
   WHEN MATCHED THEN DELETE
   WHEN NOT MATCHED AND NOT DBT_INTERNAL_SOURCE.dbt_deletes THEN {{ stagewrite_format_insert(columns) }}
 {% endmacro %}
