@@ -1,30 +1,49 @@
 package dev.stagewrite.sql.relation;
 
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.sql.analysis.Expressions;
+import dev.stagewrite.sql.statement.SqlLexer;
+import dev.stagewrite.sql.statement.Token;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlNode;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A SQL expression, of which the planner knows little more than the columns that it reads. */
 public final class Expression {
+  private static final Set<String> UNNEST_NAMES = Set.of("unnest", "unlist");
+
   private final Supplier<String> sql;
   private final Set<String> columns;
   private final @Nullable SqlNode tree;
   private final boolean isVolatile;
+  private final BooleanSupplier hasUnnest;
 
   Expression(Supplier<String> sql, SqlNode tree) {
-    this(sql, SyntaxTrees.listColumns(tree), tree, Expressions.isVolatile(tree));
+    this(
+        sql,
+        SyntaxTrees.listColumns(tree),
+        tree,
+        Expressions.isVolatile(tree),
+        () -> UNNEST_NAMES.stream().anyMatch(name -> SyntaxTrees.hasCall(tree, name)));
   }
 
   private Expression(
-      Supplier<String> sql, Set<String> columns, @Nullable SqlNode tree, boolean isVolatile) {
+      Supplier<String> sql,
+      Set<String> columns,
+      @Nullable SqlNode tree,
+      boolean isVolatile,
+      BooleanSupplier hasUnnest) {
+    this.hasUnnest = hasUnnest;
     this.sql = sql;
     this.columns = columns;
     this.tree = tree;
@@ -48,7 +67,21 @@ public final class Expression {
         () -> formatter.apply(operands.stream().map(Expression::getSql).toList()),
         listColumns(operands),
         null,
-        operands.stream().anyMatch(Expression::isVolatile));
+        operands.stream().anyMatch(Expression::isVolatile),
+        () ->
+            operands.stream().anyMatch(Expression::hasUnnest)
+                || callsUnnest(formatter.apply(Collections.nCopies(operands.size(), "NULL"))));
+  }
+
+  /** A template has no syntax tree, so its tokens decide. */
+  private static boolean callsUnnest(String templateSql) {
+    List<Token> tokens = SqlLexer.listTokens(templateSql);
+    return IntStream.range(1, tokens.size())
+        .anyMatch(
+            index ->
+                tokens.get(index).matches("(")
+                    && UNNEST_NAMES.contains(
+                        SqlTypes.foldName(tokens.get(index - 1).text().replace("\"", ""))));
   }
 
   /** Returns the columns that any of {@code expressions} reads. */
@@ -60,7 +93,7 @@ public final class Expression {
 
   /** Returns this expression, marked as one whose value differs between evaluations. */
   public Expression markVolatile() {
-    return new Expression(sql, columns, tree, true);
+    return new Expression(sql, columns, tree, true, hasUnnest);
   }
 
   public String getSql() {
@@ -87,6 +120,6 @@ public final class Expression {
 
   /** Returns whether the expression changes the number of rows. */
   public boolean hasUnnest() {
-    return tree != null && SyntaxTrees.hasCall(tree, "unnest");
+    return hasUnnest.getAsBoolean();
   }
 }
