@@ -5,7 +5,8 @@
  * The record of the first table's pointer update may arrive at any later time.
  *
  * Checked: no file of the new job is deleted unless it was aborted, and it is COMMITTED only if it
- * was published; no file of the restored copy is deleted; no record contradicts the pointer.
+ * was published; no file of the restored copy is deleted; no record contradicts the pointer;
+ * a second drop deletes no later pointer.
  * Each d_step is one store request. Each OMIT flag removes one guard; check.sh expects a
  * violation.
  */
@@ -59,6 +60,20 @@ active proctype user() {
      d_step { published_plan = 1; restored_files = COPIED_FILES }
      d_step { status = COMMITTED; plan = 1; revision++ }
   fi
+}
+
+/* A delete of the pointer by a second drop of the first table, which may be delayed for any time. */
+active proctype second_drop() {
+  byte read_number;
+end:
+  d_step { tombstone_number == 1 && published_plan == 1 && restored_files == 0 -> read_number = pointer_number }
+#ifndef OMIT_CONDITIONAL_DELETE
+  d_step { if :: pointer_number == read_number && published_plan != 0 ->
+#else
+  d_step { if :: published_plan != 0 ->
+#endif
+    assert(published_plan == 1 && restored_files == 0); published_plan = 0; pointer_number = 0
+  :: else fi }
 }
 
 active proctype recorder() {

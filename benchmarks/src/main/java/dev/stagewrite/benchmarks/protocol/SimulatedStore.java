@@ -182,4 +182,10 @@ public final class SimulatedStore implements ObjectStore {
     Sleeper.SYSTEM.sleep(enqueueRequest());
     return requestCount.incrementAndGet();
   }
+
+  @Override
+  public synchronized boolean deleteUnchangedObject(Location location, String etag) {
+    return headObject(location).filter(object -> object.etag().equals(etag)).isPresent()
+        && deleteObjects(List.of(location)).isEmpty();
+  }
 }

@@ -42,6 +42,16 @@ final class Deleter {
     }
   }
 
+  /** Deletes an object whose key a later table may use, if it still has the listed content. */
+  void deleteUnchangedObject(ObjectInfo object) {
+    if (isDryRun || store.deleteUnchangedObject(object.location(), object.etag())) {
+      recordDeletion(List.of(object), List.of());
+    } else if (store.headObject(object.location()).filter(object::equals).isPresent()) {
+      // The store has no conditional deletes.
+      deleteObjects(List.of(object));
+    }
+  }
+
   void abortUpload(ObjectStore.IncompleteUpload upload) {
     try {
       if (!isDryRun) {

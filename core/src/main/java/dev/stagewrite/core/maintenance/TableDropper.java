@@ -17,9 +17,6 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.table.Tombstone;
 import dev.stagewrite.core.table.WriterVersion;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -114,8 +111,9 @@ public final class TableDropper {
         return;
       }
       checkLinks();
-      if (createMarker() && findUuid().filter(found -> !found.equals(uuid)).isPresent()) {
-        checkFailures(store.deleteObjects(List.of(layout.getDropMarker())));
+      Optional<ObjectInfo> marker = createMarker();
+      if (marker.isPresent() && findUuid().filter(found -> !found.equals(uuid)).isPresent()) {
+        deleteMarker(marker.get());
         return;
       }
     }
@@ -126,18 +124,23 @@ public final class TableDropper {
     return table.findHead().map(head -> head.metadata().uuid());
   }
 
-  /** Returns false if the marker existed. */
-  private boolean createMarker() {
+  /** Returns empty if a marker existed. Its content tells it from that of another drop. */
+  private Optional<ObjectInfo> createMarker() {
+    byte[] content = table.getEnvironment().generateUuid().toString().getBytes(UTF_8);
     return store
         .putObject(
             layout.getDropMarker(),
-            Payload.of(new byte[0]).withReserveAccess(),
+            Payload.of(content).withReserveAccess(),
             WriteCondition.IF_ABSENT)
-        .isPresent();
+        .map(etag -> new ObjectInfo(layout.getDropMarker(), content.length, etag));
+  }
+
+  private Optional<ObjectInfo> findMarker() {
+    return store.headObject(layout.getDropMarker());
   }
 
   private boolean hasMarker() {
-    return store.headObject(layout.getDropMarker()).isPresent();
+    return findMarker().isPresent();
   }
 
   /**
@@ -145,13 +148,18 @@ public final class TableDropper {
    * to a later table. So the marker is read between each listing and the change that follows it.
    */
   private void finishDrop(Deleter deleter, Set<Location> unknownLocations) {
+    Optional<ObjectInfo> marker = findMarker();
+    if (marker.isEmpty()) {
+      return;
+    }
+    BooleanSupplier hasSameMarker = () -> findMarker().equals(marker);
     // A job that opened before the marker existed can write until its state is deleted.
     boolean hasAbortedJob;
     boolean hasTombstone = false;
     do {
       lister.awaitFreshListings();
       List<String> jobIds = listJobIds();
-      if (!hasMarker()) {
+      if (!hasSameMarker.getAsBoolean()) {
         return;
       }
       // An abort rewrites a state, which a listing can omit until after the next wait.
@@ -159,15 +167,18 @@ public final class TableDropper {
       if (!hasTombstone) {
         // Only one more update can land: that of a writer which read the head before the marker.
         long lastNumber = findLastNumber();
-        if (!hasMarker()) {
+        if (!hasSameMarker.getAsBoolean()) {
           return;
         }
         Tombstone.advanceNumber(table, lastNumber);
         hasTombstone = true;
       }
-    } while (deleteObjects(deleter, unknownLocations, this::hasMarker) || hasAbortedJob);
-    if (hasMarker()) {
-      deleteMarker();
+    } while (deleteObjects(deleter, unknownLocations, hasSameMarker) || hasAbortedJob);
+    if (hasSameMarker.getAsBoolean()) {
+      if (table.getLocation().isLocal()) {
+        listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
+      }
+      deleteMarker(marker.get());
     }
   }
 
@@ -261,7 +272,8 @@ public final class TableDropper {
 
   /**
    * Deletes the pointer, files, records and states in that order, and returns whether it found any.
-   * It deletes only what it found before {@code mayDelete} held.
+   * It deletes only what it found before {@code mayDelete} held. The keys of the pointer and the
+   * states recur in a later table, so their deletes are conditional.
    */
   private boolean deleteObjects(
       Deleter deleter, Set<Location> unknownLocations, BooleanSupplier mayDelete) {
@@ -270,8 +282,8 @@ public final class TableDropper {
       return false;
     }
     AtomicBoolean hasFoundObject = new AtomicBoolean(!pointer.isEmpty());
-    deleter.deleteObjects(pointer);
-    checkFailures(deleter.createReport(List.of(), List.of(), List.of()).failures());
+    pointer.forEach(deleter::deleteUnchangedObject);
+    checkFailures(deleter);
     for (Location prefix : listPrefixes()) {
       lister.forEachPage(
           prefix,
@@ -290,31 +302,29 @@ public final class TableDropper {
                 ForeignMetadata.excludeFiles(table, ownObjects, unknownLocations);
             if (!deletedObjects.isEmpty() && mayDelete.getAsBoolean()) {
               hasFoundObject.set(true);
-              deleter.deleteObjects(deletedObjects);
+              if (prefix.equals(layout.getStatesPrefix())) {
+                table
+                    .getEnvironment()
+                    .parallelism()
+                    .forEach(deletedObjects, deleter::deleteUnchangedObject);
+              } else {
+                deleter.deleteObjects(deletedObjects);
+              }
             }
           });
       List<ObjectStore.IncompleteUpload> uploads = store.listIncompleteUploads(prefix);
       if (!uploads.isEmpty() && mayDelete.getAsBoolean()) {
         table.getEnvironment().parallelism().forEach(uploads, deleter::abortUpload);
       }
-      checkFailures(deleter.createReport(List.of(), List.of(), List.of()).failures());
+      checkFailures(deleter);
     }
     return hasFoundObject.get();
   }
 
-  private void deleteMarker() {
-    if (!table.getLocation().isLocal()) {
-      checkFailures(store.deleteObjects(List.of(layout.getDropMarker())));
-      return;
-    }
-    listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
-    // The store's delete would also remove the empty directory above the table.
-
-    try {
-      Files.deleteIfExists(layout.getDropMarker().toPath());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private void deleteMarker(ObjectInfo marker) {
+    Deleter deleter = new Deleter(store, /* isDryRun= */ false);
+    deleter.deleteUnchangedObject(marker);
+    checkFailures(deleter);
   }
 
   private List<Location> listPrefixes() {
@@ -327,7 +337,9 @@ public final class TableDropper {
         layout.getStatesPrefix());
   }
 
-  private void checkFailures(List<ObjectStore.DeleteFailure> failures) {
+  private void checkFailures(Deleter deleter) {
+    List<ObjectStore.DeleteFailure> failures =
+        deleter.createReport(List.of(), List.of(), List.of()).failures();
     if (!failures.isEmpty()) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,

@@ -86,6 +86,12 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean deleteUnchangedObject(Location location, String etag) {
+    return intercept(
+        Operation.DELETE, location, store -> store.deleteUnchangedObject(location, etag));
+  }
+
+  @Override
   public List<IncompleteUpload> listIncompleteUploads(Location prefix) {
     return intercept(Operation.LIST_UPLOADS, prefix, store -> store.listIncompleteUploads(prefix));
   }

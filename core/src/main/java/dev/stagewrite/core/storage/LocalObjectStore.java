@@ -216,10 +216,7 @@ public final class LocalObjectStore implements ObjectStore {
     return runLocked(
         path,
         () -> {
-          if (condition instanceof WriteCondition.IfMatch match
-              && headObject(Location.of(path))
-                  .filter(current -> current.etag().equals(match.etag()))
-                  .isEmpty()) {
+          if (condition instanceof WriteCondition.IfMatch match && !hasEtag(path, match.etag())) {
             return false;
           }
           Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
@@ -281,6 +278,20 @@ public final class LocalObjectStore implements ObjectStore {
         .distinct()
         .forEach(LocalObjectStore::pruneDirectories);
     return failures;
+  }
+
+  @Override
+  public boolean deleteUnchangedObject(Location location, String etag) {
+    Path path = location.toPath();
+    return access(
+            "delete",
+            location,
+            () -> runLocked(path, () -> hasEtag(path, etag) && Files.deleteIfExists(path)))
+        .orElse(false);
+  }
+
+  private boolean hasEtag(Path path, String etag) {
+    return headObject(Location.of(path)).filter(current -> current.etag().equals(etag)).isPresent();
   }
 
   /**

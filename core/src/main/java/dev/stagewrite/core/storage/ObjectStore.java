@@ -98,6 +98,13 @@ public interface ObjectStore {
    */
   List<DeleteFailure> deleteObjects(List<Location> locations);
 
+  /**
+   * Deletes an object unless it has another ETag, so that a delayed request spares a later object
+   * with that key. Returns false if it is missing or has changed, or if the store refuses
+   * conditional deletes.
+   */
+  boolean deleteUnchangedObject(Location location, String etag);
+
   /** Returns all incomplete uploads below {@code prefix + "/"}. */
   List<IncompleteUpload> listIncompleteUploads(Location prefix);
 

@@ -286,6 +286,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean deleteUnchangedObject(Location location, String etag) {
+    S3Call call =
+        S3Call.ofObject("DELETE", location)
+            .setHeader("if-match", etag)
+            .expectStatuses(404, 412, 501);
+    return transport.sendCall(call, (response, body) -> true).isPresent();
+  }
+
+  @Override
   public List<IncompleteUpload> listIncompleteUploads(Location prefix) {
     List<IncompleteUpload> uploads = new ArrayList<>();
     S3Call call = createListingCall(prefix).setParameter("uploads", "");

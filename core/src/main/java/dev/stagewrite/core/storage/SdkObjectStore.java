@@ -234,6 +234,25 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
         nextToken);
   }
 
+  @Override
+  public boolean deleteUnchangedObject(Location location, String etag) {
+    return transport
+        .sendCall(
+            "DELETE",
+            location,
+            0,
+            Set.of(404, 412, 501),
+            (client, configuration) ->
+                client.deleteObject(
+                    request ->
+                        request
+                            .overrideConfiguration(configuration)
+                            .bucket(location.getBucket())
+                            .key(location.getKey())
+                            .ifMatch(etag)))
+        .isPresent();
+  }
+
   /** Repeats the keys that S3 refused with a transient error, such as SlowDown. */
   @Override
   public List<DeleteFailure> deleteObjects(List<Location> locations) {

@@ -364,7 +364,8 @@ class RestoreTest {
 
     new TableDropper(table).dropTable(false);
 
-    assertThat(directory.resolve("warehouse/invoices").toFile().list()).containsExactly("_dropped");
+    assertThat(directory.resolve("warehouse/invoices").toFile().list())
+        .containsExactlyInAnyOrder("_dropped", ".stagewrite-lock");
   }
 
   static void appendRow(Table table, String jobId) {

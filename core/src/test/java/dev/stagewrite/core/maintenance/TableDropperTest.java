@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableDropperTest {
   private TestTable fixture = new TestTable();
@@ -137,6 +138,31 @@ class TableDropperTest {
         assertThat(fixture.readRows()).isEmpty();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata/version-hint.text", "_states/first/state"})
+  void deleteThatIsDelayedAcrossAnotherDropSparesNextTable(String delayedPath) {
+    fixture.commitJob("first", APPEND, "a");
+    AtomicBoolean wasDelayed = new AtomicBoolean();
+    Table paused =
+        fixture.openHandle(
+            (operation, location, request) -> {
+              if (operation == Operation.DELETE
+                  && location.equals(TestTable.LOCATION.resolve(delayedPath))
+                  && !wasDelayed.getAndSet(true)) {
+                new TableDropper(fixture.table).dropTable(false);
+                fixture.commitJob("first", APPEND, "b");
+              }
+              return request.get();
+            });
+
+    new TableDropper(paused).dropTable(false);
+
+    assertThat(wasDelayed).isTrue();
+    assertThat(fixture.listPaths("")).contains(delayedPath);
+    assertThat(fixture.commitJob("second", APPEND, "c").version()).isEqualTo(2);
+    assertThat(fixture.readRows()).containsExactlyInAnyOrder("b", "c");
   }
 
   @ParameterizedTest

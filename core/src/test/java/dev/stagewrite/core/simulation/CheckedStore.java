@@ -53,4 +53,10 @@ final class CheckedStore extends InterceptingObjectStore {
     }
     return objects.deleteObjects(locations);
   }
+
+  @Override
+  public boolean deleteUnchangedObject(Location location, String etag) {
+    return objects.headObject(location).filter(object -> object.etag().equals(etag)).isPresent()
+        && deleteObjects(List.of(location)).isEmpty();
+  }
 }

@@ -134,4 +134,10 @@ public final class InMemoryObjectStore implements ObjectStore {
   private static ObjectInfo describeObject(Location location, StoredObject object) {
     return new ObjectInfo(location, object.content().length, object.etag());
   }
+
+  @Override
+  public synchronized boolean deleteUnchangedObject(Location location, String etag) {
+    return headObject(location).filter(object -> object.etag().equals(etag)).isPresent()
+        && objects.remove(location) != null;
+  }
 }

@@ -134,7 +134,18 @@ final class ObjectWriter {
   }
 
   Future<Response> deleteObject(S3Request request) {
-    return faults.deleteKeys(List.of(request.getObjectKey())).map(unused -> Response.ofStatus(204));
+    String etag = Conditions.parseWriteCondition(request).requiredEtag();
+    Future<Void> deletion =
+        etag == null
+            ? faults.deleteKeys(List.of(request.getObjectKey()))
+            : store
+                .deleteVersion(request.getObjectKey(), etag)
+                .map(
+                    outcome -> {
+                      Conditions.requireWritten(outcome);
+                      return null;
+                    });
+    return deletion.map(unused -> Response.ofStatus(204));
   }
 
   Future<Response> deleteObjects(S3Request request, Buffer content) {
@@ -166,6 +177,6 @@ final class ObjectWriter {
 
   private static StoreException createConditionalDeleteException() {
     return S3Error.NOT_IMPLEMENTED.createException(
-        "A delete with a condition or a version is not implemented");
+        "DeleteObjects with a condition or a version is not implemented");
   }
 }

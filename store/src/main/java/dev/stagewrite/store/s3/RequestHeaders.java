@@ -89,6 +89,7 @@ final class RequestHeaders {
       // With checksum mode, the AWS SDK sends a checksum of the empty request body.
       case GET_OBJECT, HEAD_OBJECT -> isBodyChecksum || READ_CONDITIONS.contains(name);
       case PUT_OBJECT -> isBodyChecksum || WRITE_CONDITIONS.contains(name);
+      case DELETE_OBJECT -> name.equals("if-match");
       case UPLOAD_PART, DELETE_OBJECTS -> isBodyChecksum;
       case COMPLETE_UPLOAD ->
           Digest.CHECKSUM_HEADERS.contains(name)

@@ -24,7 +24,7 @@ class RequestHeadersTest extends ServerFixture {
   }
 
   @Test
-  void refusesConditionalDeletes() {
+  void refusesDeletesWithOtherConditionsThanEtag() {
     putText("key", "old");
     Map.of(
             "x-amz-if-match-size", "1",

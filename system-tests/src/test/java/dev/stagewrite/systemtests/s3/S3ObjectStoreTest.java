@@ -163,6 +163,21 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void deletesOnlyUnchangedObject() {
+    Location location = root.resolve("key");
+    putText("key", "old", WriteCondition.NONE);
+    String oldEtag = store.headObject(location).orElseThrow().etag();
+    putText("key", "new", WriteCondition.NONE);
+
+    assertThat(store.deleteUnchangedObject(location, oldEtag)).isFalse();
+
+    String newEtag = store.headObject(location).orElseThrow().etag();
+    assertThat(store.deleteUnchangedObject(location, newEtag)).isTrue();
+    assertThat(store.headObject(location)).isEmpty();
+    assertThat(store.deleteUnchangedObject(location, newEtag)).isFalse();
+  }
+
+  @Test
   void reportsKeysThatWereNotDeletedAndAdvertisedStaleness() throws Exception {
     port.setFaults("{\"deleteFailureRate\":1,\"listingStalenessMillis\":1234}");
     assertThat(store.deleteObjects(List.of(root.resolve("key"))))
