@@ -140,6 +140,63 @@ def test_job_id_appends_once_after_a_full_refresh_and_again_after_a_drop(project
     assert project.read_rows("events", "day") == [("2027-01-02",)] * 2
 
 
+def test_job_id_appends_again_after_a_build_without_its_data(project):
+    project.run_dbt("run --select events")
+    project.run_dbt("run --select events --full-refresh", "2027-01-02")
+
+    project.run_dbt("run --select events")
+
+    assert project.read_rows("events", "count(*)") == [(4,)]
+
+
+@pytest.mark.parametrize(
+    ("condition", "build_option"),
+    [("is_incremental()", ""), ("not flags.FULL_REFRESH", "--full-refresh")],
+)
+def test_job_id_whose_data_a_build_contains_is_refused(
+    project, condition, build_option
+):
+    def write_model(options):
+        project.write_model(
+            "nightly",
+            "{{ config(materialized='incremental', job_id='day-' ~ var('day')"
+            f"{options}) }}}} SELECT *, now() AS loaded_at FROM {source}"
+            f" {{% if {condition} %}} WHERE day = '{{{{ var('day') }}}}' {{% endif %}}",
+        )
+
+    source = f"{project.schema}.feed"
+    project.run_sql(
+        f"CREATE TABLE {source} AS SELECT id, DATE '2026-12-31' + id::INTEGER AS day"
+        " FROM range(1, 3) AS ids(id)"
+    )
+    write_model("")
+    project.run_dbt(f"run --select nightly {build_option}")
+    assert "Set job_key" in project.run_dbt("run --select nightly", "2027-01-02", 1)
+
+    write_model(", job_key='day'")
+    output = project.run_dbt("run --select nightly", "2027-01-02", 1)
+    assert "The key is 2027-01-02" in output
+
+    project.run_sql(
+        f"INSERT INTO {source} VALUES (3, '2027-01-03');"
+        f"DELETE FROM {project.schema}.nightly WHERE day = '2027-01-02'"
+    )
+    for day in ("2027-01-01", "2027-01-02", "2027-01-03", "2027-01-03"):
+        project.run_dbt("run --select nightly", day)
+    assert project.read_rows("nightly", "id") == [(1,), (2,), (3,)]
+
+
+def test_job_id_is_refused_after_a_build_as_another_materialization(project):
+    config = "{{ config(materialized='incremental', job_id='day-' ~ var('day')) }}"
+    project.write_model("switched", f"{config} SELECT 1 AS id")
+    project.run_dbt("run --select switched")
+    project.write_model("switched", "{{ config(materialized='table') }} FROM range(2)")
+    project.run_dbt("run --select switched")
+    project.write_model("switched", f"{config} SELECT 2 AS id")
+
+    assert "Set job_key" in project.run_dbt("run --select switched", "2027-01-02", 1)
+
+
 def test_job_id_survives_invalid_sql_and_a_corrected_input(project):
     config = "{{ config(materialized='incremental', job_id='day-' ~ var('day')) }}"
     source = f"{project.schema}.feed"

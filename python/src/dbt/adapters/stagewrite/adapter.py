@@ -1,5 +1,6 @@
 """What dbt asks about relations, and what the materializations call."""
 
+import copy
 import hashlib
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -115,11 +116,22 @@ class StagewriteAdapter(SQLAdapter):
         return bool(self._explain_statement(sql).get("readsTable"))
 
     @available
-    def append_once(self, sql: str, job_id: str, table_id: str) -> AdapterResponse:
-        """Run `sql` under an id that names `job_id` and `table_id`, and no invocation."""
+    def render_without_full_refresh(self, context: dict[str, Any], code: str) -> str:
+        """Render `code` in a model's `context` as a run without --full-refresh would."""
+        original_flags = context["flags"]
+        context["flags"] = copy.copy(original_flags)
+        context["flags"].FULL_REFRESH = False
+        try:
+            return str(context["render"](code))
+        finally:
+            context["flags"] = original_flags
+
+    @available
+    def append_once(self, sql: str, job_id: str, build_id: str) -> AdapterResponse:
+        """Run `sql` under an id that names `job_id` and `build_id`, and no invocation."""
         # The id refuses any other text, so invalid SQL must fail before it is recorded.
         self._explain_statement(sql)
-        digest = hashlib.sha256(table_id.encode()).hexdigest()[:16]
+        digest = hashlib.sha256(build_id.encode()).hexdigest()[:16]
         return create_response(
             self.connections.run_script(sql, f"{job_id}-{digest}", should_restart=True)
         )

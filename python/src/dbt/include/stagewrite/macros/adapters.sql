@@ -38,7 +38,7 @@
   {# A listing can omit a new table, so one that accumulates rows is replaced only on request. #}
   {% set accumulates = model.resource_type == "snapshot"
     or (config.get("materialized") == "incremental" and config.get("incremental_strategy") != "refresh" and not should_full_refresh()) %}
-  CREATE {{ "OR REPLACE" if temporary or not accumulates }} TABLE {{ relation }} {{ "" if temporary else stagewrite_format_clauses() }} AS
+  CREATE {{ "OR REPLACE" if temporary or not accumulates }} TABLE {{ relation }} {{ "" if temporary else stagewrite_format_clauses(stagewrite_get_reset_properties(relation)) }} AS
   {{ compiled_code }}
 {% endmacro %}
 

@@ -11,7 +11,8 @@
     {% do write(script) %}
     {% do store_result("main", response=adapter.refresh_table(script)) %}
   {% elif strategy == "append" and config.get("job_id") %}
-    {% do stagewrite_append_once(relation, sql, config.get("job_id") | string) %}
+    {% set write_job = stagewrite_append_job if is_incremental() else stagewrite_build_job_table %}
+    {% do write_job(relation, sql, config.get("job_id") | string) %}
   {% elif not is_incremental() %}
     {% call statement("main") %}{{ create_table_as(false, relation, sql) }}{% endcall %}
   {% else %}
@@ -33,24 +34,6 @@
   {% endif %}
   {{ return(stagewrite_finish_relation(relation)) }}
 {% endmaterialization %}
-
-{# A script's id outlives its table, so it includes a property that differs for each new table. A full refresh records job_id in its own version. #}
-{% macro stagewrite_append_once(relation, sql, job_id) %}
-  {% do run_query("CREATE TABLE IF NOT EXISTS " ~ relation ~ stagewrite_format_clauses({"dbt.table-id": invocation_id}) ~ " AS FROM (" ~ sql ~ "\n) LIMIT 0") %}
-  {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
-  {% if should_full_refresh() %}
-    {% call statement("main") %}
-      CREATE OR REPLACE TABLE {{ relation }} {{ stagewrite_format_clauses({"dbt.full-refresh-job-id": job_id}) }} AS {{ sql }}
-    {% endcall %}
-  {% elif "'dbt.full-refresh-job-id' = " ~ stagewrite_quote_literal(job_id) in definition %}
-    {% do store_raw_result("main", message="published earlier by a full refresh", code="OK", rows_affected=0) %}
-  {% else %}
-    {% set script = "INSERT INTO " ~ relation ~ " BY NAME FROM (" ~ sql ~ "\n)" %}
-    {% set table_id = modules.re.findall("'dbt[.]table-id' = '([^']*)'", definition) | join %}
-    {% do write(script) %}
-    {% do store_result("main", response=adapter.append_once(script, job_id, relation ~ table_id)) %}
-  {% endif %}
-{% endmacro %}
 
 {# Applies on_schema_change, and returns the quoted names of the model's columns that the table then has. #}
 {% macro stagewrite_match_columns(relation, sql) %}

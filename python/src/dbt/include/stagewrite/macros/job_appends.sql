@@ -1,0 +1,63 @@
+{#
+  Appends that a job_id names. A build is the first run or a full refresh. Its state is in table properties:
+    dbt.build-id             differs for each build, and is part of the script id of each later append
+    dbt.build-job-id         the job_id of the build
+    dbt.single-job-build-id  equals dbt.build-id if the build contains only the data of its own job_id
+#}
+{% macro stagewrite_build_job_table(relation, sql, job_id) %}
+  {% set build_sql = render(model.raw_code) %}
+  {% call statement("main") %}
+    CREATE {{ "OR REPLACE" if should_full_refresh() }} TABLE {{ relation }}
+    {{ stagewrite_format_clauses({"dbt.build-id": invocation_id, "dbt.build-job-id": job_id}) }} AS {{ sql }}
+  {% endcall %}
+  {% do adapter.cache_added(relation) %}
+  {% if not config.get("full_refresh") and adapter.render_without_full_refresh(context, model.raw_code) == build_sql %}
+    {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.single-job-build-id' = '" ~ invocation_id ~ "')") %}
+  {% endif %}
+{% endmacro %}
+
+{% macro stagewrite_append_job(relation, sql, job_id) %}
+  {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
+  {% set build_id = modules.re.findall("'dbt[.]build-id' = '([^']*)'", definition) | join %}
+  {% if modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) %}
+    {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
+  {% else %}
+    {% set is_single_job_build = "'dbt.single-job-build-id' = '" ~ build_id ~ "'" in definition %}
+    {% set query = sql if is_single_job_build else stagewrite_format_key_check(relation, sql, job_id) %}
+    {% set script = "INSERT INTO " ~ relation ~ " BY NAME FROM (" ~ query ~ "\n)" %}
+    {% do write(script) %}
+    {% do store_result("main", response=adapter.append_once(script, job_id, relation ~ build_id)) %}
+  {% endif %}
+{% endmacro %}
+
+{# Returns the rows of sql, and fails if the table has the job_key of one. The check is in the append, so a finished append skips it. #}
+{% macro stagewrite_format_key_check(relation, sql, job_id) %}
+  {% set keys = stagewrite_to_list(config.get("job_key") or []) | map("lower") | unique | list %}
+  {% set columns = [] %}
+  {% for column in adapter.get_columns_in_relation(relation) if column.name | lower in keys %}
+    {% do columns.append(column) %}
+  {% endfor %}
+  {% if not keys or columns | length != keys | length %}
+    {% do exceptions.raise_compiler_error("The last build of " ~ relation ~ " may already contain the data of job_id=" ~ job_id
+      ~ ". Set job_key to the columns whose values no two job ids share, such as job_key='day'; job_key=" ~ keys ~ " names no such columns of the table") %}
+  {% endif %}
+  {% set message = relation ~ " already has rows with the job_key of job_id=" ~ job_id
+    ~ ", for example from its last build. Skip this job_id, or delete those rows and repeat it. The key is " %}
+  SELECT dbt_new.* FROM ({{ sql }}
+  ) AS dbt_new
+  LEFT JOIN (
+    SELECT DISTINCT {% for column in columns %}{{ adapter.quote(column.name) }}, {% endfor %} true AS dbt_is_present FROM {{ relation }}
+  ) AS dbt_old ON
+  {% for column in columns %}
+    CAST(dbt_new.{{ adapter.quote(column.name) }} AS {{ column.dtype }}) IS NOT DISTINCT FROM dbt_old.{{ adapter.quote(column.name) }}{{ " AND" if not loop.last }}
+  {% endfor %}
+  WHERE CASE WHEN dbt_old.dbt_is_present THEN error(concat({{ stagewrite_quote_literal(message) }}, concat_ws(', '
+    {%- for column in columns %}, dbt_old.{{ adapter.quote(column.name) }}{% endfor %}))) ELSE true END
+{% endmacro %}
+
+{# CREATE OR REPLACE keeps properties. Returns those that invalidate the state of a table whose model no longer has a job_id. #}
+{% macro stagewrite_get_reset_properties(relation) %}
+  {% set existing = load_cached_relation(relation) %}
+  {% set has_state = existing is not none and existing.is_table and "'dbt.build-id'" in run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
+  {{ return({"dbt.build-id": invocation_id, "dbt.build-job-id": ""} if has_state else {}) }}
+{% endmacro %}
