@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,8 @@ final class ExchangeIndex {
   private final Map<GroupKey, Map<Integer, Fragment>> reportedFragments = new ConcurrentHashMap<>();
 
   private final Map<GroupKey, CompletableFuture<Void>> backgroundWrites = new ConcurrentHashMap<>();
+
+  private final Semaphore buildPermits = new Semaphore(GROUP_CONCURRENCY);
 
   private record GroupKey(int stageIndex, int groupIndex) {}
 
@@ -141,7 +144,7 @@ final class ExchangeIndex {
     // Consumers start together, each with another group, so that a missing one is built about once.
     Collections.rotate(keys, range.firstPart());
     return getParallelism()
-        .limitTo(GROUP_CONCURRENCY)
+        .limitTo(ExchangeFetcher.REQUEST_CONCURRENCY)
         .map(keys, key -> findSegments(key, mode, range))
         .stream()
         .flatMap(List::stream)
@@ -274,7 +277,12 @@ final class ExchangeIndex {
 
   private IndexGroup buildGroup(GroupKey key, Map<Integer, Fragment> knownFragments) {
     int firstIndex = getFirstBatchIndex(key.stageIndex()) + key.groupIndex() * groupSize;
-    return IndexGroup.of(readFragments(job, firstIndex, countBatches(key), knownFragments));
+    buildPermits.acquireUninterruptibly();
+    try {
+      return IndexGroup.of(readFragments(job, firstIndex, countBatches(key), knownFragments));
+    } finally {
+      buildPermits.release();
+    }
   }
 
   private IndexGroup storeGroup(GroupKey key, IndexGroup group, WriteCondition condition) {

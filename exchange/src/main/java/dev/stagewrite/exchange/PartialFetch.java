@@ -103,7 +103,7 @@ final class PartialFetch implements AutoCloseable {
       Collections.shuffle(requests, new Random(environment.random().nextLong()));
       environment
           .parallelism()
-          .limitTo(ExchangeFetcher.REQUEST_CONCURRENCY)
+          .limitTo(environment.exchange().prepareFetch(reads))
           .forEach(
               requests,
               request -> {

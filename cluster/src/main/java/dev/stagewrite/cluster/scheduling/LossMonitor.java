@@ -25,6 +25,12 @@ final class LossMonitor {
    */
   private static final long REGISTRATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Extends that time for a large cluster, whose workers all connect at once: 12 s for 600. */
+  private static final long REGISTRATION_NANOS_PER_HOLDER = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Bounds the time for which {@code expectedHolders} grows. */
+  private static final long MAXIMUM_REGISTRATION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** Replacements within this interval share a message. */
   private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -52,7 +58,7 @@ final class LossMonitor {
   }
 
   private void expectHolder(String instanceId) {
-    if (termNanos < REGISTRATION_TIMEOUT_NANOS) {
+    if (termNanos < MAXIMUM_REGISTRATION_NANOS) {
       expectedHolders.add(instanceId);
     }
   }
@@ -125,7 +131,10 @@ final class LossMonitor {
   private Set<String> findAbsentHolders() {
     Set<String> holders = new HashSet<>();
     dispatcher.jobs.forEach(job -> holders.addAll(job.recovery.copies.getHolders()));
-    if (termNanos < REGISTRATION_TIMEOUT_NANOS) {
+    if (termNanos
+        < Math.min(
+            MAXIMUM_REGISTRATION_NANOS,
+            Math.max(REGISTRATION_TIMEOUT_NANOS, holders.size() * REGISTRATION_NANOS_PER_HOLDER))) {
       holders.retainAll(expectedHolders);
     }
     if (!holders.isEmpty()) {

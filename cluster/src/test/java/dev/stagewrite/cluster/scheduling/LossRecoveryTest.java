@@ -16,6 +16,8 @@ import dev.stagewrite.plan.MergeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +138,23 @@ class LossRecoveryTest extends SchedulerFixture {
     assertThat(second.replacements).containsExactly(replacement);
     advanceClock(1100);
     assertThat(listRecoveries()).containsExactly(0);
+  }
+
+  @Test
+  void successorWaitsLongerForTheWorkersOfALargeCluster() {
+    Map<Integer, Location> locations =
+        IntStream.range(0, 600)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    index -> index, index -> getLocation(Integer.toHexString(0xff000 + index))));
+    scheduler.expectCopies(addJob(0)).accept(new StageCopies(locations, List.of()));
+
+    advanceClock(11_000);
+    assertThat(listRecoveries()).isEmpty();
+
+    advanceClock(1100);
+    assertThat(listRecoveries()).isNotEmpty();
   }
 
   @Test

@@ -37,6 +37,17 @@ public final class ExchangeStorage {
   /** For a process that is no worker. It treats an object on a worker's disk as lost. */
   public static final ExchangeStorage STORE_ONLY = new ExchangeStorage(null);
 
+  /** The most requests that one fetch has in flight. */
+  static final int MAXIMUM_FETCH_CONCURRENCY = 48;
+
+  private static final int MINIMUM_FETCH_CONCURRENCY = 16;
+
+  /**
+   * A fetch from hundreds of workers takes about this many round trips, of which the first to each
+   * worker also opens a connection.
+   */
+  private static final int FETCH_ROUND_COUNT = 12;
+
   /** Replicating an object up to this size costs far less than running its producer again. */
   private static final long REPLICATED_LIMIT_BYTES = 256 << 10;
 
@@ -268,6 +279,23 @@ public final class ExchangeStorage {
       }
     }
     return requests;
+  }
+
+  /** Prepares for the {@code reads} of one batch, and returns how many requests to send at once. */
+  public int prepareFetch(List<RangeRead> reads) {
+    int workerCount =
+        (int)
+            reads.stream()
+                .flatMap(read -> WorkerObject.findObject(read.location()).stream())
+                .map(WorkerObject::holder)
+                .distinct()
+                .count();
+    if (worker != null) {
+      worker.client().expectWorkers(workerCount);
+    }
+    return Math.max(
+        MINIMUM_FETCH_CONCURRENCY,
+        Math.min(MAXIMUM_FETCH_CONCURRENCY, workerCount / FETCH_ROUND_COUNT));
   }
 
   /**

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -73,11 +74,19 @@ final class WorkerClient {
   /** Multiplies the timeout of a silent worker whose port still accepts connections. */
   private static final int CONNECTED_TIMEOUT_FACTOR = 3;
 
+  /**
+   * The timeout grows by its initial value for each this many workers that a batch reads. The pairs
+   * of workers grow with the square of that count, and one late answer among them causes a
+   * recomputation. The coordinator announces a real loss earlier.
+   */
+  private static final int WORKERS_PER_TIMEOUT = 100;
+
   private static final int CONNECTION_CHECK_MILLIS = 1500;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration PROBE_DELAY = Duration.ofSeconds(2);
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final int MAXIMUM_REQUESTS = 16 * CORE_COUNT;
+  private static final int MAXIMUM_REQUESTS =
+      Math.max(ExchangeStorage.MAXIMUM_FETCH_CONCURRENCY, 16 * CORE_COUNT);
   static final int MAXIMUM_REQUESTS_PER_WORKER = 2 * CORE_COUNT;
 
   private record Peer(Semaphore permits, AtomicLong answeredAtNanos) {}
@@ -92,6 +101,7 @@ final class WorkerClient {
   private record ExtendedTimeout(Duration timeout, long endNanos) {}
 
   private volatile @Nullable ExtendedTimeout extendedTimeout;
+  private final AtomicInteger peakWorkerCount = new AtomicInteger();
   private volatile Set<String> lostInstanceIds = Set.of();
   private final Map<HttpGet, WorkerAddress> runningRequests = new ConcurrentHashMap<>();
 
@@ -149,6 +159,11 @@ final class WorkerClient {
         });
   }
 
+  /** Announces that a batch is about to read {@code workerCount} workers. */
+  void expectWorkers(int workerCount) {
+    peakWorkerCount.accumulateAndGet(workerCount, Math::max);
+  }
+
   boolean isDeclaredLost(WorkerAddress holder) {
     return lostInstanceIds.contains(holder.instanceId());
   }
@@ -180,9 +195,12 @@ final class WorkerClient {
   /** Returns how long a worker may be silent before its objects are lost. */
   Duration getLossTimeout() {
     ExtendedTimeout extended = extendedTimeout;
+    Duration scaled =
+        initialTimeout.plus(
+            initialTimeout.multipliedBy(peakWorkerCount.get() / WORKERS_PER_TIMEOUT));
     return extended != null && extended.endNanos() - System.nanoTime() > 0
-        ? extended.timeout()
-        : initialTimeout;
+        ? Collections.max(List.of(extended.timeout(), scaled))
+        : scaled;
   }
 
   private synchronized void extendTimeout(Duration expiredTimeout) {

@@ -62,6 +62,19 @@ class WorkerClientTest {
   }
 
   @Test
+  void oneOfHundredsOfWorkersMayAnswerLate() {
+    WorkerClient client = new WorkerClient("token", false, null, Duration.ofMillis(100));
+    client.expectWorkers(600);
+    Supplier<Integer> read = parallelism.startTask(() -> readByte(client));
+
+    waitForRequests(2);
+    responseGate.complete(null);
+
+    assertThat(read.get()).isEqualTo(7);
+    assertThat(client.getLossTimeout()).isEqualTo(Duration.ofMillis(700));
+  }
+
+  @Test
   void slowWorkerReceivesBoundedRequestCount() {
     WorkerClient client = new WorkerClient("token", false, null, Duration.ofMinutes(1));
     CompletableFuture<Void> reads =
