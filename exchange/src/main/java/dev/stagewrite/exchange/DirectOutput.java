@@ -15,7 +15,7 @@ public final class DirectOutput extends OutputHandle {
   /**
    * The sizes of a range of more producers are estimated, since each group would cost a request.
    */
-  private static final int MAXIMUM_MEASURED_PRODUCER_COUNT = 8192;
+  private static final int MAXIMUM_MEASURED_PRODUCER_COUNT = 10_240;
 
   private final ExchangeIndex index;
 

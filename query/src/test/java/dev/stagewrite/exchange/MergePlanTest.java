@@ -38,14 +38,14 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
-/** Decides the stages of an exchange of 560 GB with default options, from records without data. */
+/** Decides the stages of large exchanges with default options, from records without data. */
 class MergePlanTest {
   private static final int PRODUCER_COUNT = 1400;
   private static final long PRODUCER_BYTES = 400_000_000;
   private static final int SLOT_COUNT = 4800;
   private static final long MAXIMUM_BATCH_BYTES = 500_000_000;
 
-  private final Job job = openJob();
+  private final Job job = openJob(PRODUCER_COUNT, PRODUCER_BYTES, SLOT_COUNT);
   private final JobStages stages = new JobStages(job);
   private final StageResolver resolver = new StageResolver(job);
 
@@ -88,6 +88,23 @@ class MergePlanTest {
         .allMatch(object -> object.sumSizeBytes() >= 1_000_000);
   }
 
+  @Test
+  void smallRangesThatShareTheirRequestsStayDirectAndFillTheSlots() {
+    Job direct = openJob(4000, 19_000_000, 600);
+    JobStages directStages = new JobStages(direct);
+    StageResolver directResolver = new StageResolver(direct);
+    int partitionCount =
+        ((ExchangeSink) directStages.readDecision(0).plan().sink()).partitionCount();
+    for (int index = 0; index < 4000; index++) {
+      directResolver.addFragment(
+          stageBatch(direct, index, PartitionWindow.ofAll(partitionCount), 19_000_000, 0));
+    }
+
+    assertThat(directStages.getPlan().hasMergeStage(0)).isTrue();
+    assertThat(directResolver.resolveStage(1)).isZero();
+    assertThat(directResolver.resolveStage(2)).isEqualTo(600);
+  }
+
   /** Stages the producers, of which the last third has {@code lateHotBytes} in one partition. */
   private List<BatchDescription> decideMerge(long lateHotBytes) {
     int coarseCount = ((ExchangeSink) stages.readDecision(0).plan().sink()).partitionCount();
@@ -117,28 +134,30 @@ class MergePlanTest {
         .orElseThrow();
   }
 
-  private static Job openJob() {
+  private static Job openJob(int producerCount, long producerBytes, int slotCount) {
     QueryPlan plan =
         GraphFixture.createPlan(
             List.of(),
             List.of(
                 createStage(
+                    producerCount * producerBytes,
                     List.of(),
                     new ExchangeSink(List.of(new ExchangeColumn("k", "NULL::INT")), List.of("k"))),
                 createStage(
-                    List.of(new ExchangeSource("x", 0, ReadMode.PARTITIONED)), new TableSink())),
-            new SizingSettings(SLOT_COUNT, null, 0));
+                    producerCount * producerBytes,
+                    List.of(new ExchangeSource("x", 0, ReadMode.PARTITIONED)),
+                    new TableSink())),
+            new SizingSettings(slotCount, null, 0));
     return GraphFixture.openJob(
         Table.at(Environment.of(new InMemoryObjectStore()), Location.parse("s3://warehouse/table")),
         new Schema(Types.NestedField.optional(1, "k", Types.IntegerType.get())),
         StageGraph.of(
             plan,
-            List.of(Collections.nCopies(PRODUCER_COUNT, BatchDescription.EMPTY), List.of()),
+            List.of(Collections.nCopies(producerCount, BatchDescription.EMPTY), List.of()),
             true));
   }
 
-  private static StagePlan createStage(List<StageSource> sources, StageSink sink) {
-    long sizeBytes = PRODUCER_COUNT * PRODUCER_BYTES;
+  private static StagePlan createStage(long sizeBytes, List<StageSource> sources, StageSink sink) {
     return new StagePlan(
         "FROM x",
         "",

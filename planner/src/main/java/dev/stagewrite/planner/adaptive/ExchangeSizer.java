@@ -36,6 +36,9 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
   /** A number of requests that is negligible whatever their size. */
   private static final int NEGLIGIBLE_READ_COUNT = 1024;
 
+  /** A request to a worker costs as much as this many further ranges in it. */
+  private static final int RANGES_PER_REQUEST_COST = 8;
+
   /** The size of a batch whose fixed cost is about that of its rows. */
   private static final long MINIMUM_BATCH_BYTES = 256_000;
 
@@ -84,6 +87,16 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
     return Math.max(USUAL_BATCH_BYTES, (long) Math.sqrt((double) totalBytes * TARGET_READ_BYTES));
   }
 
+  /**
+   * Returns the number of requests that cost as much as a batch's {@code readCount} reads. Those
+   * from one worker share a request, and there are no more workers than slots.
+   */
+  long countRequests(long readCount) {
+    return Math.max(
+        Math.min(readCount, Math.max(NEGLIGIBLE_READ_COUNT, settings.slotCount())),
+        Math.max(1, readCount / RANGES_PER_REQUEST_COST));
+  }
+
   /** Returns the number of batches of the maximum size in {@code sizeBytes}. */
   long chooseMinimumCount(long sizeBytes) {
     return divideUp(settings.scaleSize(sizeBytes), MAXIMUM_BATCH_BYTES);
@@ -108,7 +121,7 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
    */
   int chooseBatchCount(long storedBytes, long decodedBytes, long readCount) {
     long sizeBytes = settings.scaleSize(Math.max(storedBytes, decodedBytes / COMPRESSION_RATIO));
-    long reads = Math.max(1, readCount);
+    long reads = countRequests(readCount);
     Long requestedBytes = settings.batchSizeBytes();
     int slotCount = Math.max(1, settings.slotCount());
     long count;
@@ -159,7 +172,8 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
         || batchCount >= OVERLAP_ROUND_COUNT * slotCount) {
       return 1;
     }
-    long minimumBytes = Math.max(MINIMUM_OVERLAP_BATCH_BYTES / 2, readCount * MINIMUM_READ_BYTES);
+    long minimumBytes =
+        Math.max(MINIMUM_OVERLAP_BATCH_BYTES / 2, countRequests(readCount) * MINIMUM_READ_BYTES);
     return (int)
         Math.max(1, Math.min(MAXIMUM_TAIL_FACTOR, storedBytes / batchCount / minimumBytes));
   }

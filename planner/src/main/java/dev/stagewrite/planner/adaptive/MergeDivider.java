@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Decides the batches of a merge stage from the measured output of its producers (rule 30). It cuts
@@ -64,18 +66,18 @@ final class MergeDivider {
     ExchangeSink sink = output.readSink();
     long sizeBytes =
         Math.max(sizes.sumSizeBytes(), sizes.decodedBytes() / ExchangeSizer.COMPRESSION_RATIO);
-    int readerCount =
-        policy.countReaders(
-            plan,
-            source.producerStage(),
-            index ->
-                index == source.producerStage()
-                    ? sizeBytes
-                    : MergePolicy.estimateOutputBytes(plan, index),
-            index -> stages.getJob().getPlan().stages().get(index).inputCount());
-    if (!needsMerge(plan, sizeBytes, readerCount)) {
+    int producerStage = source.producerStage();
+    IntToLongFunction getOutputBytes =
+        index -> index == producerStage ? sizeBytes : MergePolicy.estimateOutputBytes(plan, index);
+    IntUnaryOperator getScanBatchCount =
+        index -> stages.getJob().getPlan().stages().get(index).inputCount();
+    if (!needsMerge(
+        plan,
+        sizeBytes,
+        policy.countRequiredReaders(plan, producerStage, getOutputBytes, getScanBatchCount))) {
       return StageDecision.of(stage, stageIndex, List.of(), null);
     }
+    int readerCount = policy.countReaders(plan, producerStage, getOutputBytes, getScanBatchCount);
     int batchCount = policy.sizer().chooseUnconstrainedCount(sizeBytes);
     int hashRangeCount =
         Math.min(

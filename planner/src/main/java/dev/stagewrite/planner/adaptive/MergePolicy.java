@@ -8,6 +8,7 @@ import dev.stagewrite.plan.StagePlan;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongToIntFunction;
 
 /**
  * Decides whether an exchange is merged, and the shapes of its two levels. Its sizes are estimates
@@ -20,14 +21,17 @@ record MergePolicy(ExchangeSizer sizer) {
    */
   private static final long DURABLE_EXCHANGE_BYTES = 500_000_000_000L;
 
-  /** Bounds the index groups and the ranges that one batch holds on its heap. */
-  static final int MAXIMUM_READ_COUNT = 8192;
+  /**
+   * Bounds the index groups and the ranges that one batch holds on its heap. It exceeds the count
+   * from which scan batches grow, so that no scan is merged only for having reached that.
+   */
+  static final int MAXIMUM_READ_COUNT = 10_240;
 
   /** This many reads of a stage cost less than a further stage, whatever their size. */
   private static final long NEGLIGIBLE_READ_COUNT = 1_000_000;
 
-  /** The segments of an exchange that may stay direct. Their index has 120 MB. */
-  private static final long MAXIMUM_SEGMENT_COUNT = 4_000_000;
+  /** The segments of an exchange that may stay direct. Their index has 375 MB. */
+  private static final long MAXIMUM_SEGMENT_COUNT = 12_500_000;
 
   /** A consumer's read, which may go to the store, costs as much as this many from a worker. */
   private static final double STORE_READ_COST = 16;
@@ -59,7 +63,7 @@ record MergePolicy(ExchangeSizer sizer) {
   /** Returns whether {@code readerCount} batches should not read {@code producerCount} directly. */
   boolean needsMerge(long sizeBytes, int producerCount, int readerCount) {
     long scaledBytes = sizer.settings().scaleSize(sizeBytes);
-    long readCount = (long) producerCount * readerCount;
+    long readCount = sizer.countRequests(producerCount) * readerCount;
     return scaledBytes >= DURABLE_EXCHANGE_BYTES
         || producerCount > MAXIMUM_READ_COUNT
         || (readCount > NEGLIGIBLE_READ_COUNT
@@ -185,6 +189,34 @@ record MergePolicy(ExchangeSizer sizer) {
       int producerStage,
       IntToLongFunction getOutputBytes,
       IntUnaryOperator getScanBatchCount) {
+    return countReaders(
+        plan, producerStage, getOutputBytes, getScanBatchCount, sizer::chooseUnconstrainedCount);
+  }
+
+  /** As {@link #countReaders}, but only as many as fill the slots and keep the batches short. */
+  int countRequiredReaders(
+      QueryPlan plan,
+      int producerStage,
+      IntToLongFunction getOutputBytes,
+      IntUnaryOperator getScanBatchCount) {
+    return countReaders(
+        plan,
+        producerStage,
+        getOutputBytes,
+        getScanBatchCount,
+        sizeBytes ->
+            (int)
+                Math.min(
+                    sizer.chooseUnconstrainedCount(sizeBytes),
+                    Math.max(sizer.settings().slotCount(), sizer.chooseMinimumCount(sizeBytes))));
+  }
+
+  private static int countReaders(
+      QueryPlan plan,
+      int producerStage,
+      IntToLongFunction getOutputBytes,
+      IntUnaryOperator getScanBatchCount,
+      LongToIntFunction chooseBatchCount) {
     int count = 1;
     for (int consumer : plan.listConsumers(producerStage)) {
       StagePlan stage = plan.stages().get(consumer);
@@ -200,7 +232,7 @@ record MergePolicy(ExchangeSizer sizer) {
         count =
             Math.max(
                 count,
-                sizer.chooseUnconstrainedCount(
+                chooseBatchCount.applyAsInt(
                     producers.stream().mapToLong(getOutputBytes::applyAsLong).sum()));
       }
     }
