@@ -1,4 +1,10 @@
 package dev.stagewrite.benchmarks;
+import dev.stagewrite.planner.request.IncrementalMode;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
 
 import static java.util.Objects.requireNonNull;
 
@@ -77,6 +83,9 @@ public final class DryRunBenchmark implements Callable<Integer> {
       description = "Also decide every stage from records of the estimated sizes, and print it.")
   private boolean shouldDecideStages;
 
+@Option(names = "--incremental", description = "Also time a refresh after the last day's files.")
+private boolean isIncremental;
+
   private final Map<String, SyntheticTable> tables = new HashMap<>();
   private final SimulatedStore store = new SimulatedStore(false);
 
@@ -105,29 +114,48 @@ public final class DryRunBenchmark implements Callable<Integer> {
                   name.equals("shipments") ? fileCount / EVENT_FILES_PER_SHIPMENT_FILE : fileCount,
                   !hasUnorderedIds);
           tables.put(name, table);
-          table.commitTable(environment, ROOT.resolve("nightly/" + name));
+          table.appendFiles(environment, ROOT.resolve("nightly/" + name), 0, table.getLastDayIndex());
         }
       }
     }
-    store.setLatency(SimulatedStore.LATENCY);
-    SuiteQuery.selectQueries(queryNames)
-        .forEach(query -> measureQuery(environment, templates, query));
+    List<SuiteQuery> queries = SuiteQuery.selectQueries(queryNames);
+if (isIncremental) { queries.forEach(query -> commitRefreshRecord(environment, createRefresh(templates, query))); }
+tables.forEach((name, table) -> table.appendFiles(environment, ROOT.resolve("nightly/" + name), table.getLastDayIndex(), table.getFileCount()));
+store.setLatency(SimulatedStore.LATENCY);
+for (SuiteQuery query : queries) {
+  measureQuery(environment, query.name(), createRequest(templates, query, "result"));
+  if (isIncremental) { measureQuery(environment, query.name() + " (refresh)", createRefresh(templates, query)); }
+}
     return 0;
   }
 
-  private void measureQuery(Environment environment, Location templates, SuiteQuery query) {
+  /** Publishes an empty version that has the refresh record of {@code request}. */
+private void commitRefreshRecord(Environment environment, QueryRequest request) {
+  JobDefinition full = new QueryPlanner(environment, slotCount).defineJob(request, Optional.empty());
+  Job job = requireNonNull(new JobOpener(Table.at(environment, request.table())).openJob("base", Map.of(), head -> JobDefinition.of(full.mode(), full.definition(), 1).withAttachments(full.attachments())).job());
+  job.startAttempt(0).stageFragment();
+  new Committer(job).commitJob();
+}
+
+private QueryRequest createRefresh(Location templates, SuiteQuery query) {
+  return createRequest(templates, query, query.name()).withIncremental(IncrementalMode.AUTOMATIC);
+}
+
+private QueryRequest createRequest(Location templates, SuiteQuery query, String tableName) {
     Map<String, List<Location>> inputs = query.getInputs(ROOT);
     inputs.keySet().retainAll(tables.keySet());
     query.getInputs(templates).forEach(inputs::putIfAbsent);
-    QueryRequest request = QueryRequest.of("job", ROOT.resolve("result"), query.sql(), inputs);
+    return QueryRequest.of("job", ROOT.resolve(tableName), query.sql(), inputs);
+}
+
+private void measureQuery(Environment environment, String label, QueryRequest request) {
     for (int run = 0; run < runCount; run++) {
       long firstRequestCount = store.getRequestCount();
       long startNanos = System.nanoTime();
       QueryExplanation plan = new QueryPlanner(environment, slotCount).explainQuery(request);
       System.out.printf(
           Locale.ROOT,
-          "%-24s %.2f s, %d requests, %d stages, %d known batches%n",
-          query.name(),
+          "%-34s %.2f s, %d requests, %d stages, %d known batches%n", label,
           (System.nanoTime() - startNanos) / 1e9,
           store.getRequestCount() - firstRequestCount,
           plan.stages().size(),

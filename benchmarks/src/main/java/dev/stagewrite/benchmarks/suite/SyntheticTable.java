@@ -80,33 +80,35 @@ public final class SyntheticTable {
     rowGroupCount = (int) ((FILE_SIZE_BYTES - 1_000_000) / rowGroupBytes);
   }
 
-  private RowGroup getRowGroup() {
+  public int getFileCount() { return fileCount; }
+
+/** Returns the index of the first file of the table's last day. */
+public int getLastDayIndex() { return fileCount - fileCount / DAY_COUNT; }
+
+private RowGroup getRowGroup() {
     return template.getRow_groups().get(0);
   }
 
   /**
-   * Commits the table. The store must report each of its data files as {@link #describeFile} does.
+   * Appends the files from {@code firstIndex} to before {@code endIndex}. The store must report each as {@link #describeFile} does.
    */
-  public void commitTable(Environment environment, Location location) {
+  public void appendFiles(Environment environment, Location location, int firstIndex, int endIndex) {
     Job job =
         requireNonNull(
             new JobOpener(Table.at(environment, location))
                 .openJob(
-                    "load",
+                    "load-" + firstIndex,
                     Map.of(),
                     head ->
-                        JobDefinition.of(
-                            WriteMode.OVERWRITE,
+                        JobDefinition.of(WriteMode.APPEND,
                             SchemaAssigner.assignDefinition(
-                                schema, List.of(), WriteMode.OVERWRITE, head),
-                            fileCount))
+                                schema, List.of(), WriteMode.APPEND, head), endIndex))
                 .job());
     Committer committer = new Committer(job);
     environment
         .parallelism()
         .withLimit(8)
-        .forEachIndex(
-            fileCount,
+        .forEachIndex(endIndex,
             index -> {
               String attemptId = environment.generateUuid();
               StagedFile file =
@@ -116,7 +118,7 @@ public final class SyntheticTable {
                       0,
                       createMetrics(index));
               committer.addFragment(
-                  new Fragment(index, job.getGeneration(0), null, attemptId, List.of(file), null));
+                  new Fragment(index, job.getGeneration(0), null, attemptId, index < firstIndex ? List.of() : List.of(file), null));
             });
     committer.commitJob();
   }
