@@ -1,10 +1,4 @@
 package dev.stagewrite.benchmarks;
-import dev.stagewrite.planner.request.IncrementalMode;
-import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.table.Table;
-import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobDefinition;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +7,10 @@ import dev.stagewrite.benchmarks.suite.Dataset;
 import dev.stagewrite.benchmarks.suite.SuiteQuery;
 import dev.stagewrite.benchmarks.suite.SyntheticExchanges;
 import dev.stagewrite.benchmarks.suite.SyntheticTable;
+import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.LocalObjectStore;
@@ -23,10 +21,12 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.planner.QueryExplanation;
 import dev.stagewrite.planner.QueryPlanner;
+import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,8 +83,8 @@ public final class DryRunBenchmark implements Callable<Integer> {
       description = "Also decide every stage from records of the estimated sizes, and print it.")
   private boolean shouldDecideStages;
 
-@Option(names = "--incremental", description = "Also time a refresh after the last day's files.")
-private boolean isIncremental;
+  @Option(names = "--incremental", description = "Also time a refresh after the last day's files.")
+  private boolean isIncremental;
 
   private final Map<String, SyntheticTable> tables = new HashMap<>();
   private final SimulatedStore store = new SimulatedStore(false);
@@ -114,48 +114,70 @@ private boolean isIncremental;
                   name.equals("shipments") ? fileCount / EVENT_FILES_PER_SHIPMENT_FILE : fileCount,
                   !hasUnorderedIds);
           tables.put(name, table);
-          table.appendFiles(environment, ROOT.resolve("nightly/" + name), 0, table.getLastDayIndex());
+          table.appendFiles(
+              environment, ROOT.resolve("nightly/" + name), 0, table.getLastDayIndex());
         }
       }
     }
     List<SuiteQuery> queries = SuiteQuery.selectQueries(queryNames);
-if (isIncremental) { queries.forEach(query -> commitRefreshRecord(environment, createRefresh(templates, query))); }
-tables.forEach((name, table) -> table.appendFiles(environment, ROOT.resolve("nightly/" + name), table.getLastDayIndex(), table.getFileCount()));
-store.setLatency(SimulatedStore.LATENCY);
-for (SuiteQuery query : queries) {
-  measureQuery(environment, query.name(), createRequest(templates, query, "result"));
-  if (isIncremental) { measureQuery(environment, query.name() + " (refresh)", createRefresh(templates, query)); }
-}
+    if (isIncremental) {
+      queries.forEach(query -> commitRefreshRecord(environment, createRefresh(templates, query)));
+    }
+    tables.forEach(
+        (name, table) ->
+            table.appendFiles(
+                environment,
+                ROOT.resolve("nightly/" + name),
+                table.getLastDayIndex(),
+                table.getFileCount()));
+    store.setLatency(SimulatedStore.LATENCY);
+    for (SuiteQuery query : queries) {
+      measureQuery(environment, query.name(), createRequest(templates, query, "result"));
+      if (isIncremental) {
+        measureQuery(environment, query.name() + " (refresh)", createRefresh(templates, query));
+      }
+    }
     return 0;
   }
 
   /** Publishes an empty version that has the refresh record of {@code request}. */
-private void commitRefreshRecord(Environment environment, QueryRequest request) {
-  JobDefinition full = new QueryPlanner(environment, slotCount).defineJob(request, Optional.empty());
-  Job job = requireNonNull(new JobOpener(Table.at(environment, request.table())).openJob("base", Map.of(), head -> JobDefinition.of(full.mode(), full.definition(), 1).withAttachments(full.attachments())).job());
-  job.startAttempt(0).stageFragment();
-  new Committer(job).commitJob();
-}
+  private void commitRefreshRecord(Environment environment, QueryRequest request) {
+    JobDefinition full =
+        new QueryPlanner(environment, slotCount).defineJob(request, Optional.empty());
+    Job job =
+        requireNonNull(
+            new JobOpener(Table.at(environment, request.table()))
+                .openJob(
+                    "base",
+                    Map.of(),
+                    head ->
+                        JobDefinition.of(full.mode(), full.definition(), 1)
+                            .withAttachments(full.attachments()))
+                .job());
+    job.startAttempt(0).stageFragment();
+    new Committer(job).commitJob();
+  }
 
-private QueryRequest createRefresh(Location templates, SuiteQuery query) {
-  return createRequest(templates, query, query.name()).withIncremental(IncrementalMode.AUTOMATIC);
-}
+  private QueryRequest createRefresh(Location templates, SuiteQuery query) {
+    return createRequest(templates, query, query.name()).withIncremental(IncrementalMode.AUTOMATIC);
+  }
 
-private QueryRequest createRequest(Location templates, SuiteQuery query, String tableName) {
+  private QueryRequest createRequest(Location templates, SuiteQuery query, String tableName) {
     Map<String, List<Location>> inputs = query.getInputs(ROOT);
     inputs.keySet().retainAll(tables.keySet());
     query.getInputs(templates).forEach(inputs::putIfAbsent);
     return QueryRequest.of("job", ROOT.resolve(tableName), query.sql(), inputs);
-}
+  }
 
-private void measureQuery(Environment environment, String label, QueryRequest request) {
+  private void measureQuery(Environment environment, String label, QueryRequest request) {
     for (int run = 0; run < runCount; run++) {
       long firstRequestCount = store.getRequestCount();
       long startNanos = System.nanoTime();
       QueryExplanation plan = new QueryPlanner(environment, slotCount).explainQuery(request);
       System.out.printf(
           Locale.ROOT,
-          "%-34s %.2f s, %d requests, %d stages, %d known batches%n", label,
+          "%-34s %.2f s, %d requests, %d stages, %d known batches%n",
+          label,
           (System.nanoTime() - startNanos) / 1e9,
           store.getRequestCount() - firstRequestCount,
           plan.stages().size(),

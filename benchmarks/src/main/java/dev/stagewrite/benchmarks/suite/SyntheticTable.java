@@ -80,19 +80,25 @@ public final class SyntheticTable {
     rowGroupCount = (int) ((FILE_SIZE_BYTES - 1_000_000) / rowGroupBytes);
   }
 
-  public int getFileCount() { return fileCount; }
+  public int getFileCount() {
+    return fileCount;
+  }
 
-/** Returns the index of the first file of the table's last day. */
-public int getLastDayIndex() { return fileCount - fileCount / DAY_COUNT; }
+  /** Returns the index of the first file of the table's last day. */
+  public int getLastDayIndex() {
+    return fileCount - fileCount / DAY_COUNT;
+  }
 
-private RowGroup getRowGroup() {
+  private RowGroup getRowGroup() {
     return template.getRow_groups().get(0);
   }
 
   /**
-   * Appends the files from {@code firstIndex} to before {@code endIndex}. The store must report each as {@link #describeFile} does.
+   * Appends the files from {@code firstIndex} to before {@code endIndex}. The store must report
+   * each as {@link #describeFile} does.
    */
-  public void appendFiles(Environment environment, Location location, int firstIndex, int endIndex) {
+  public void appendFiles(
+      Environment environment, Location location, int firstIndex, int endIndex) {
     Job job =
         requireNonNull(
             new JobOpener(Table.at(environment, location))
@@ -100,15 +106,18 @@ private RowGroup getRowGroup() {
                     "load-" + firstIndex,
                     Map.of(),
                     head ->
-                        JobDefinition.of(WriteMode.APPEND,
+                        JobDefinition.of(
+                            WriteMode.APPEND,
                             SchemaAssigner.assignDefinition(
-                                schema, List.of(), WriteMode.APPEND, head), endIndex))
+                                schema, List.of(), WriteMode.APPEND, head),
+                            endIndex))
                 .job());
     Committer committer = new Committer(job);
     environment
         .parallelism()
         .withLimit(8)
-        .forEachIndex(endIndex,
+        .forEachIndex(
+            endIndex,
             index -> {
               String attemptId = environment.generateUuid();
               StagedFile file =
@@ -118,7 +127,13 @@ private RowGroup getRowGroup() {
                       0,
                       createMetrics(index));
               committer.addFragment(
-                  new Fragment(index, job.getGeneration(0), null, attemptId, index < firstIndex ? List.of() : List.of(file), null));
+                  new Fragment(
+                      index,
+                      job.getGeneration(0),
+                      null,
+                      attemptId,
+                      index < firstIndex ? List.of() : List.of(file),
+                      null));
             });
     committer.commitJob();
   }

@@ -44,9 +44,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalObjectStore implements ObjectStore {
   private static final String TEMPORARY_PREFIX = ".stagewrite-upload-";
   private static final String LOCK_NAME = ".stagewrite-lock";
-  // Inode numbers are reused and modification times are coarse, so small objects, which include
-  // every object that the protocol replaces, get an ETag from their content.
-  private static final int CONTENT_ETAG_LIMIT_BYTES = 4096;
   private static final int BUFFER_BYTES = 256 * 1024;
   // A file lock belongs to the process, and closing any channel of the file releases it, so threads
   // need a lock of their own. A string literal is the same object in every class loader.
@@ -66,14 +63,14 @@ public final class LocalObjectStore implements ObjectStore {
         location,
         () -> {
           while (LocalFiles.isRegularFile(path)) {
-            String fileEtag = getFileEtag(path);
+            String fileEtag = LocalEtags.readEtag(path);
             byte[] content = Files.readAllBytes(path);
             // Its writer may not have synced the name yet, and the caller may act on what it reads.
             syncDirectory(requireNonNull(path.getParent()));
-            if (content.length <= CONTENT_ETAG_LIMIT_BYTES) {
+            if (content.length <= LocalEtags.CONTENT_ETAG_LIMIT_BYTES) {
               return new StoredObject(content, Digests.computeSha256(content));
             }
-            if (fileEtag.equals(getFileEtag(path))) {
+            if (fileEtag.equals(LocalEtags.readEtag(path))) {
               return new StoredObject(content, fileEtag);
             }
           }
@@ -83,7 +80,7 @@ public final class LocalObjectStore implements ObjectStore {
 
   @Override
   public Optional<ObjectInfo> headObject(Location location) {
-    return access("read", location, () -> describeFile(location.toPath()));
+    return access("read", location, () -> LocalEtags.describeSettledFile(location.toPath()));
   }
 
   @Override
@@ -132,7 +129,8 @@ public final class LocalObjectStore implements ObjectStore {
                     IDLE_BUFFERS.add(buffer);
                   }
                   // Checked after the read, so that a change during the read is detected too.
-                  return etag == null || etag.equals(describeFile(location.toPath()).etag());
+                  return etag == null
+                      || LocalEtags.matchesEtag(etag, LocalEtags.readEtag(location.toPath()));
                 })
             .orElse(false);
     if (!isComplete) {
@@ -186,12 +184,16 @@ public final class LocalObjectStore implements ObjectStore {
               }
               channel.force(true);
             }
-            String etag = describeFile(temporaryPath).etag();
+            String writtenEtag = LocalEtags.removeChangeTime(LocalEtags.readEtag(temporaryPath));
             boolean isWritten = publishFile(temporaryPath, path, condition);
+            // Removing the second link sets the change time, so it precedes the read of the ETag.
+            Files.deleteIfExists(temporaryPath);
             // Also after a refusal: the caller relies on the winner's object, which may not be
             // synced yet.
             syncDirectory(directory);
-            return isWritten ? Optional.of(etag) : Optional.<String>empty();
+            return isWritten
+                ? Optional.of(findEtag(path, writtenEtag).orElse(writtenEtag))
+                : Optional.<String>empty();
           } finally {
             Files.deleteIfExists(temporaryPath);
           }
@@ -222,6 +224,15 @@ public final class LocalObjectStore implements ObjectStore {
           Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
           return true;
         });
+  }
+
+  /**
+   * Returns the ETag of {@code path} unless the file that had {@code etag} was replaced or deleted.
+   * This store never writes in place, so the change time, which a new link also sets, is ignored.
+   */
+  private static Optional<String> findEtag(Path path, String etag) {
+    return access("read", Location.of(path), () -> LocalEtags.readEtag(path))
+        .filter(current -> LocalEtags.matchesEtag(LocalEtags.removeChangeTime(etag), current));
   }
 
   /** Excludes every other replacement in the directory of {@code path}, in any process. */
@@ -290,8 +301,8 @@ public final class LocalObjectStore implements ObjectStore {
         .orElse(false);
   }
 
-  private boolean hasEtag(Path path, String etag) {
-    return headObject(Location.of(path)).filter(current -> current.etag().equals(etag)).isPresent();
+  private static boolean hasEtag(Path path, String etag) {
+    return findEtag(path, etag).isPresent();
   }
 
   /**
@@ -405,29 +416,6 @@ public final class LocalObjectStore implements ObjectStore {
     return StagewriteException.ofInvalidInput(
         "Cannot list %s: its name is not valid in the file name encoding %s. Rename it, or set LC_ALL to an installed locale with its encoding, such as C.UTF-8",
         path, System.getProperty("sun.jnu.encoding"));
-  }
-
-  private static ObjectInfo describeFile(Path path) throws IOException {
-    long sizeBytes =
-        LocalFiles.findAttributes(path)
-            .filter(BasicFileAttributes::isRegularFile)
-            .orElseThrow(() -> new NoSuchFileException(path.toString()))
-            .size();
-    return new ObjectInfo(
-        Location.of(path),
-        sizeBytes,
-        sizeBytes <= CONTENT_ETAG_LIMIT_BYTES
-            ? Digests.computeSha256(Files.readAllBytes(path))
-            : getFileEtag(path));
-  }
-
-  private static String getFileEtag(Path path) throws IOException {
-    Map<String, Object> attributes = Files.readAttributes(path, "unix:size,lastModifiedTime,ino");
-    return attributes.get("size")
-        + "-"
-        + attributes.get("lastModifiedTime")
-        + "-"
-        + attributes.get("ino");
   }
 
   /** Also syncs the name of a directory that exists: its creator may not have done so yet. */

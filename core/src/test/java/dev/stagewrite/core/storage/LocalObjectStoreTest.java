@@ -14,6 +14,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -63,6 +65,47 @@ class LocalObjectStoreTest extends ObjectStoreContract {
                   .isEmpty();
             });
     assertThat(directory.resolve("data")).isEmptyDirectory();
+  }
+
+  @Test
+  void changesEtagAfterWriteInPlaceThatRestoresModificationTime() throws IOException {
+    Path path = Files.writeString(directory.resolve("input"), "a".repeat(5000));
+    Location location = Location.of(path);
+    ObjectInfo pinned = store.headObject(location).orElseThrow();
+    // A write within the clock tick of the last change could get the same change time.
+    assertThat(((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant())
+        .isBefore(Instant.now().minusMillis(10));
+    FileTime modifiedAt = Files.getLastModifiedTime(path);
+    Files.setLastModifiedTime(Files.writeString(path, "b".repeat(5000)), modifiedAt);
+    assertThat(store.headObject(location).orElseThrow().hasContentOf(pinned)).isFalse();
+    assertFailure(
+        ErrorCode.OBJECT_CHANGED, "input", () -> store.readBytes(location, pinned.etag(), 0, 1));
+  }
+
+  @Test
+  void acceptsEtagOfEarlierRelease() throws IOException {
+    Path path = Files.writeString(directory.resolve("input"), "a".repeat(5000));
+    Location location = Location.of(path);
+    String etag =
+        "5000-" + Files.getLastModifiedTime(path) + "-" + Files.getAttribute(path, "unix:ino");
+    ObjectInfo pinned = new ObjectInfo(location, 5000, etag);
+    assertThat(store.headObject(location).orElseThrow().hasContentOf(pinned)).isTrue();
+    assertThat(store.readBytes(location, etag, 0, 1)).containsExactly('a');
+    putText("input", "b".repeat(5000), WriteCondition.NONE);
+    assertThat(store.headObject(location).orElseThrow().hasContentOf(pinned)).isFalse();
+  }
+
+  @Test
+  void keepsReturnedEtagOfLargeObject() throws IOException {
+    Location location = getRoot().resolve("state");
+    String etag = putText("state", "a".repeat(5000), WriteCondition.IF_ABSENT).orElseThrow();
+    assertThat(store.headObject(location).orElseThrow().etag()).isEqualTo(etag);
+    // A backup by hard links sets the change time, and must not fail a conditional write.
+    Files.createLink(directory.resolve("backup"), location.toPath());
+    String nextEtag =
+        putText("state", "b".repeat(5000), WriteCondition.ifUnchanged(etag)).orElseThrow();
+    assertThat(store.getObject(location).orElseThrow().etag()).isEqualTo(nextEtag);
+    assertThat(putText("state", "c".repeat(5000), WriteCondition.ifUnchanged(etag))).isEmpty();
   }
 
   @Test

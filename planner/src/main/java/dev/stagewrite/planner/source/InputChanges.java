@@ -282,7 +282,7 @@ public final class InputChanges {
             unlistedFiles,
             file -> {
               Optional<ObjectInfo> object = table.getStore().headObject(file.location());
-              if (!object.equals(Optional.of(file))) {
+              if (object.filter(found -> found.hasContentOf(file)).isEmpty()) {
                 (object.isPresent() ? modifiedFiles : deletedFiles).add(file.location());
               }
             });
