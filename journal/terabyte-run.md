@@ -30,3 +30,8 @@ all batches of a stage read one index object, which overloaded its three store n
 is replicated, and the last stage took 43 s for 10 GB, with batches of up to 335 MB.
 
 A merged terabyte needs more than 200 store nodes with 24 GB disks: three copies of the input, the largest exchange and the output are about 6.3 TB (calculated).
+
+## 64 workers
+
+The loan of 900 machines lasts 40 minutes and cannot be repeated, and the first rehearsal left two questions: does the plan with a position join, single copies of the keys and a
+smaller last stage keep the rate on real links? Does the job survive the whole schedule of failures, with the coordinator and a store node in it? 64 workers and 32 store nodes answer both.
