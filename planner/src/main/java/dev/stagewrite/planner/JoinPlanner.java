@@ -16,6 +16,8 @@ import dev.stagewrite.sql.relation.JoinKey;
 import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.Project;
 import dev.stagewrite.sql.relation.Scan;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -169,8 +171,22 @@ final class JoinPlanner {
     return sides.withInputs(probe, sides.build());
   }
 
+  /** Any condition but a comparison may tell equal values apart, such as one month and 30 days. */
   private Subplan reduceSide(Join join, boolean isLeft, Subplan side) {
-    return join.type().returnsSide(isLeft) ? side : aggregates.reduceDuplicates(side);
+    return join.type().returnsSide(isLeft)
+            || !join.conditions().stream().allMatch(JoinPlanner::comparesColumns)
+        ? side
+        : aggregates.reduceDuplicates(side);
+  }
+
+  private static boolean comparesColumns(Expression condition) {
+    return condition
+        .findTree(Comparison.class)
+        .filter(
+            comparison ->
+                comparison.left() instanceof ColumnReference
+                    && comparison.right() instanceof ColumnReference)
+        .isPresent();
   }
 
   /** The marker of {@code (a, b) IN (...)} depends on rows with other keys, through their NULLs. */
