@@ -25,6 +25,7 @@ import dev.stagewrite.sql.relation.SortKey;
 import dev.stagewrite.sql.relation.Window;
 import dev.stagewrite.sql.relation.WindowCall;
 import dev.stagewrite.sql.syntax.OrderKey;
+import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -77,7 +78,8 @@ final class DeduplicationPlanner {
     String number = factory.createColumn();
     boolean keepsMostRows = keepsMostRows(window, grouped);
     Operator ranked = filterByRank(window, numberRows(grouped.root(), number), keepsMostRows);
-    return grouped.withRoot(selectByNumber(window, grouped.root(), ranked, number, keepsMostRows));
+    return grouped.withRoot(
+        selectByNumber(window, grouped.root(), ranked, number, keepsMostRows, null));
   }
 
   /** The aggregate's states cannot spill, so its batches must be divisible into passes. */
@@ -115,7 +117,7 @@ final class DeduplicationPlanner {
     Operator firstNumbers =
         new Aggregate(
             numberRows(rows, number), window.keys(), Map.of(firstNumber, call), List.of());
-    return selectByNumber(window, rows, firstNumbers, firstNumber, /* isAntiJoin= */ false);
+    return selectByNumber(window, rows, firstNumbers, firstNumber, /* isAntiJoin= */ false, null);
   }
 
   /**
@@ -151,15 +153,18 @@ final class DeduplicationPlanner {
     keys = keys.selectColumns(keys.root().listColumns(), Map.of(splitId, SPLIT_ID));
 
     boolean keepsMostRows = keepsMostRows(window, input);
+    PositionCheck check = new PositionCheck(window.keys(), factory.createColumn());
     Subplan returned =
         positions.returnPositions(
             exchangeAndRank(window, keys, number, keepsMostRows)
-                .selectColumns(List.of(splitId, number), Map.of()),
+                .selectColumns(
+                    List.of(splitId, number),
+                    Map.of(check.fingerprintColumn(), check.computeFingerprint())),
             splitId,
             input,
             splits);
     return returned.withRoot(
-        selectByNumber(window, input.root(), returned.root(), number, keepsMostRows));
+        selectByNumber(window, input.root(), returned.root(), number, keepsMostRows, check));
   }
 
   /**
@@ -179,7 +184,7 @@ final class DeduplicationPlanner {
     String salt = factory.createColumn();
     List<String> columns = keys.root().listColumns();
     Subplan salted =
-        keys.addOperator(window)
+        keys.addOperator(breakTies(window, number))
             .selectColumns(
                 columns,
                 Map.of(
@@ -208,6 +213,20 @@ final class DeduplicationPlanner {
                     .toList(),
                 columns)
             : ranked);
+  }
+
+  /** Makes all attempts of a batch rank its rows alike, so that its output needs only one copy. */
+  private Window breakTies(Window window, String number) {
+    WindowCall rank = getRankCall(window);
+    if (!rank.call().hasName("row_number")) {
+      return window;
+    }
+    Call call = rank.appendOrder(List.of(new SortKey(number, false, false))).call();
+    return new Window(
+        window.input(),
+        window.keys(),
+        Map.of(getRankColumn(window), factory.createExpression(call)),
+        window.inputOrder());
   }
 
   private static void allowDroppingUniqueKeys(
@@ -271,18 +290,31 @@ final class DeduplicationPlanner {
   /**
    * Returns the {@code rows} whose number is in {@code numbered}, or with {@code isAntiJoin} is
    * not.
+   *
+   * @param check null if the same query has numbered the rows
    */
   private Operator selectByNumber(
-      Window window, Operator rows, Operator numbered, String numberColumn, boolean isAntiJoin) {
+      Window window,
+      Operator rows,
+      Operator numbered,
+      String numberColumn,
+      boolean isAntiJoin,
+      @Nullable PositionCheck check) {
     JoinKey numbers = new JoinKey(factory.createColumn(), JoinKey.EQUAL, numberColumn);
     Join join =
         new Join(
             isAntiJoin ? JoinType.ANTI : JoinType.SEMI,
             false,
             numberRows(rows, numbers.leftColumn()),
-            Project.keepColumns(numbered, List.of(numberColumn)),
+            Project.keepColumns(
+                numbered,
+                check == null
+                    ? List.of(numberColumn)
+                    : List.of(numberColumn, check.fingerprintColumn())),
             List.of(numbers),
-            List.of(),
+            check == null
+                ? List.of()
+                : List.of(check.createJoinCondition(numbers.leftColumn(), numberColumn)),
             null);
     return new Project(join, rows.listColumns(), Map.of(getRankColumn(window), FIRST_RANK));
   }

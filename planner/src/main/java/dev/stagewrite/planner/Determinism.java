@@ -1,6 +1,7 @@
 package dev.stagewrite.planner;
 
 import dev.stagewrite.sql.relation.Aggregate;
+import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Join;
 import dev.stagewrite.sql.relation.Lateral;
@@ -12,8 +13,11 @@ import dev.stagewrite.sql.relation.SetOperation;
 import dev.stagewrite.sql.relation.SharedReference;
 import dev.stagewrite.sql.relation.Sort;
 import dev.stagewrite.sql.relation.Window;
+import dev.stagewrite.sql.relation.WindowCall;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import java.util.Set;
 
@@ -63,7 +67,11 @@ final class Determinism {
     return subplan
         .root()
         .streamOperators()
-        .allMatch(operator -> makesNoChoice(operator) || numbersInputRows(subplan, operator));
+        .allMatch(
+            operator ->
+                makesNoChoice(operator)
+                    || numbersInputRows(subplan, operator)
+                    || ranksNumberedRows(operator));
   }
 
   /** Returns whether the result may depend on the order in which exchanged rows arrive. */
@@ -85,6 +93,34 @@ final class Determinism {
             .streamOperators()
             .filter(leaf -> leaf.listInputs().isEmpty())
             .allMatch(leaf -> isInputScan(subplan, leaf));
+  }
+
+  /**
+   * Returns whether {@code operator} only ranks numbered rows, and either gives peers one rank or
+   * orders them by their numbers.
+   */
+  private static boolean ranksNumberedRows(Operator operator) {
+    if (!(operator instanceof Window window
+        && !window.isVolatile()
+        && window.input() instanceof Project project
+        && project.listExpressions().stream().noneMatch(Expression::hasUnnest)
+        && project.input() instanceof Window numbering
+        && DeduplicationPlanner.isRowNumbering(numbering)
+        && numbering.calls().size() == 1)) {
+      return false;
+    }
+    SqlExpression number = new ColumnReference(numbering.calls().keySet().iterator().next());
+    return window.calls().values().stream()
+        .allMatch(
+            call -> WindowCall.find(call).filter(rank -> isTotalRank(rank, number)).isPresent());
+  }
+
+  private static boolean isTotalRank(WindowCall rank, SqlExpression uniqueColumn) {
+    return WindowPlanner.RANK_FUNCTIONS.contains(rank.call().getName())
+        && rank.call().orderKeys().isEmpty()
+        && (!rank.call().hasName("row_number")
+            || rank.over().orderKeys().stream()
+                .anyMatch(key -> key.expression().equals(uniqueColumn)));
   }
 
   private static boolean isInputScan(Subplan subplan, Operator operator) {

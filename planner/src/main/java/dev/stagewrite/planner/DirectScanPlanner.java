@@ -108,18 +108,32 @@ final class DirectScanPlanner {
       }
     } else if (operator instanceof Join join && selection == null && selectsByRowNumber(join)) {
       Window numbering = (Window) join.left();
-      List<String> numberColumn = List.of(join.keys().get(0).rightColumn());
       if (numbering.input().listColumns().containsAll(columns)) {
         traceColumns(
             numbering.input(),
             columns,
-            new DirectScan.Selection(
-                SqlPrinter.formatRelation(
-                    new Relation(join.right(), numberColumn, List.of()), numberColumn),
-                join.type() == JoinType.ANTI),
+            new DirectScan.Selection(formatNumbers(join), join.type() == JoinType.ANTI),
             consumer);
       }
     }
+  }
+
+  /** Returns a query of the row numbers that {@code selection} finds, which applies its check. */
+  private static String formatNumbers(Join selection) {
+    boolean isChecked = !selection.conditions().isEmpty();
+    List<String> number = List.of(selection.keys().get(0).getColumn(isChecked));
+    Operator rows =
+        isChecked
+            ? new Join(
+                JoinType.SEMI,
+                false,
+                selection.left(),
+                selection.right(),
+                selection.keys(),
+                selection.conditions(),
+                null)
+            : selection.right();
+    return SqlPrinter.formatRelation(new Relation(rows, number, List.of()), number);
   }
 
   /** Any other item may change the row count, as unnest does, even if no operator reads it. */
@@ -165,7 +179,7 @@ final class DirectScanPlanner {
   static boolean selectsByRowNumber(Join join) {
     return (join.type() == JoinType.ANTI || join.type() == JoinType.SEMI)
         && !join.isAsOf()
-        && join.conditions().isEmpty()
+        && join.conditions().stream().allMatch(PositionCheck::isCheck)
         && join.keys().size() == 1
         && join.left() instanceof Window window
         && join.keys()

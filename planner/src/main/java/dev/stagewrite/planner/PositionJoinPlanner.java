@@ -91,17 +91,21 @@ final class PositionJoinPlanner {
     if (!isCheaper(join, isProbeLeft, probe, build, narrowColumns, buildColumns)) {
       return Optional.empty();
     }
+    PositionCheck check =
+        new PositionCheck(
+            join.keys().stream().map(key -> key.getColumn(isProbeLeft)).toList(),
+            context.factory().createColumn());
     if (SplitPositions.canScanTwice(probe)) {
       List<BatchDescription> splits = positions.listSplits(probe);
       Operator numbered =
           DeduplicationPlanner.numberRows(probe.root(), context.factory().createColumn());
       Subplan rows = SplitPositions.assignBatches(probe, splits).addOperator(numbered);
       Numbering numbering = new Numbering(rows.root(), (Window) rows.root());
-      return Optional.of(planStages(rows, numbering, narrowColumns, buildColumns, joiner));
+      return Optional.of(planStages(rows, numbering, check, narrowColumns, buildColumns, joiner));
     }
     return findSelection(probe.root())
         .filter(unused -> hasFixedSplits(probe))
-        .map(numbering -> planStages(probe, numbering, narrowColumns, buildColumns, joiner));
+        .map(numbering -> planStages(probe, numbering, check, narrowColumns, buildColumns, joiner));
   }
 
   /** A later operator on the join's key would have to exchange the wide rows after all. */
@@ -180,6 +184,7 @@ final class PositionJoinPlanner {
   private Subplan planStages(
       Subplan probe,
       Numbering numbering,
+      PositionCheck check,
       List<String> narrowColumns,
       List<String> buildColumns,
       UnaryOperator<Subplan> joiner) {
@@ -203,7 +208,8 @@ final class PositionJoinPlanner {
                             matchedNumber,
                             Expression.ofColumn(number)))))
             .selectColumns(
-                Operator.mergeColumns(List.of(splitId, matchedNumber), buildColumns), Map.of());
+                Operator.mergeColumns(List.of(splitId, matchedNumber), buildColumns),
+                Map.of(check.fingerprintColumn(), check.computeFingerprint()));
     List<Source> scans =
         probe.sources().stream().filter(Source.InputScan.class::isInstance).toList();
     Subplan returned =
@@ -212,6 +218,8 @@ final class PositionJoinPlanner {
             splitId,
             new Subplan(probe.root(), scans, Map.of(), probe.estimate(), List.of()),
             Objects.requireNonNull(((Source.InputScan) scans.get(0)).division()).batches());
+    List<String> attachedColumns =
+        Operator.mergeColumns(buildColumns, List.of(check.fingerprintColumn()));
     // The matches have only rows that the selection kept.
     Join attached =
         new Join(
@@ -219,7 +227,7 @@ final class PositionJoinPlanner {
             false,
             numbering.rows(),
             Project.keepColumns(
-                returned.root(), Operator.mergeColumns(List.of(matchedNumber), buildColumns)),
+                returned.root(), Operator.mergeColumns(List.of(matchedNumber), attachedColumns)),
             List.of(new JoinKey(number, JoinKey.EQUAL, matchedNumber)),
             List.of(),
             null);
@@ -230,7 +238,10 @@ final class PositionJoinPlanner {
     return returned
         .withRoot(
             Project.keepColumns(
-                replaceSelection(probe.root(), numbering, attached, buildColumns), columns))
+                new Filter(
+                    replaceSelection(probe.root(), numbering, attached, attachedColumns),
+                    List.of(check.createCondition())),
+                columns))
         .withEstimate(matches.estimate());
   }
 

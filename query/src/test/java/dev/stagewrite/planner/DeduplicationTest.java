@@ -115,6 +115,7 @@ class DeduplicationTest {
     QueryPlan plan = fixture.runAndCompare(fixture.createRequest(sql), 3);
     assertThat(exchangesPositions(plan)).isTrue();
     assertThat(plan.stages().get(0).hints().unreducedSql()).isNotNull();
+    assertThat(plan.stages().get(0).reproducibility()).isEqualTo(Reproducibility.SAME_ROWS);
   }
 
   @ParameterizedTest
