@@ -60,7 +60,7 @@ public final class FooterCache {
    */
   public static ParquetFooter getVerifiedFooter(
       ObjectStore store, Location location, long objectBytes, int crc32c) {
-    ParquetFooter cached = findFooter(new Key(location, null, objectBytes, null));
+    ParquetFooter cached = findFooter(store, new Key(location, null, objectBytes, null));
     if (cached != null && cached.hasChecksums()) {
       return cached.copyWithoutContent(store);
     }
@@ -72,7 +72,7 @@ public final class FooterCache {
 
   private static ParquetFooter getFooter(
       ObjectStore store, Key key, Supplier<ParquetFooter> reader) {
-    ParquetFooter cached = findFooter(key);
+    ParquetFooter cached = findFooter(store, key);
     if (cached != null) {
       return cached.copyWithoutContent(store);
     }
@@ -81,8 +81,11 @@ public final class FooterCache {
     return footer;
   }
 
-  private static synchronized @Nullable ParquetFooter findFooter(Key key) {
-    return FOOTERS.get(key);
+  private static @Nullable ParquetFooter findFooter(ObjectStore store, Key key) {
+    store.checkReadable(key.location());
+    synchronized (FooterCache.class) {
+      return FOOTERS.get(key);
+    }
   }
 
   private static synchronized void addFooter(Key key, ParquetFooter footer) {

@@ -97,7 +97,7 @@ public final class QueryPlanner {
       long singleBatchLimitBytes,
       PlanningEngineCache engineCache) {
     this.engineCache = engineCache;
-    this.environment = environment;
+    this.environment = environment.openScope();
     this.slotCount = Math.max(1, slotCount);
     this.singleBatchLimitBytes = singleBatchLimitBytes;
   }

@@ -11,15 +11,18 @@ import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.TableOperations;
+import dev.stagewrite.cluster.http.UserDirectory;
 import dev.stagewrite.cluster.maintenance.MaintenanceLoop;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.NativeLibraries;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +71,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "How long planning one query may take (default 30m).")
   private String planningTimeout = "30m";
 
+  @Option(
+      names = "--users",
+      paramLabel = "FILE",
+      description =
+          "Named users, with the hashes of their tokens and the prefixes that they may read and write.")
+  private @Nullable Path usersFile;
+
   @Mixin private LimitOptions defaultLimits;
 
   /** For the launcher's training run, which must load every class in one JVM. */
@@ -88,6 +98,11 @@ public final class CoordinatorCommand implements Callable<Integer> {
             Location.parse(state),
             listen.getNodeName(port),
             defaultLimits.toLimits());
+    UserDirectory users = UserDirectory.EMPTY;
+    if (usersFile != null) {
+      users = UserDirectory.readFile(usersFile, Location.parse(warehouse), Location.parse(state));
+      users.startReloading(SystemTaskRunner.INSTANCE);
+    }
     CallableProcess.Limits planningLimits =
         new CallableProcess.Limits(
             Units.parseSize("--planning-memory", planningMemory),
@@ -104,6 +119,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             catalog,
             new TableOperations(environment, planningLimits, defaultVariables),
             settings,
+            users,
             ClusterAccess.findTrustedCertificates(System.getenv()));
     LoggerFactory.getLogger(CoordinatorCommand.class)
         .info("Listening on {}:{}", settings.host(), server.getPort());

@@ -3,9 +3,11 @@ package dev.stagewrite.cluster.api;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job to run.
@@ -16,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param submissionId a random text that only the resends of this submission share
  * @param isResumeOnly whether the client has seen the job stored. The submission then never plans,
  *     so it neither repeats a restart nor creates a dropped table again
+ * @param rights those of the named user; the coordinator replaces what a client sends
  */
 public record JobSubmission(
     QueryRequest query,
@@ -25,7 +28,8 @@ public record JobSubmission(
     @JsonSetter(nulls = Nulls.AS_EMPTY) int priority,
     JobLimits limits,
     String submissionId,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isResumeOnly) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isResumeOnly,
+    @Nullable UserRights rights) {
   private static final int MAXIMUM_ID_LENGTH = 64;
 
   /** Refuses a request that lacks its query or its id. */
@@ -44,7 +48,8 @@ public record JobSubmission(
 
   /** Creates a submission with the default priority and limits, which resumes an open job. */
   public JobSubmission(QueryRequest query, boolean shouldCommit, InjectedFaults faults) {
-    this(query, shouldCommit, faults, false, 0, JobLimits.NONE, generateSubmissionId(), false);
+    this(
+        query, shouldCommit, faults, false, 0, JobLimits.NONE, generateSubmissionId(), false, null);
   }
 
   /** Creates a submission that commits, with injected replays and zombies. */
@@ -60,43 +65,73 @@ public record JobSubmission(
   /** Returns a copy with another {@code shouldCommit}. */
   public JobSubmission withCommit(boolean value) {
     return new JobSubmission(
-        query, value, faults, shouldRestart, priority, limits, submissionId, isResumeOnly);
+        query, value, faults, shouldRestart, priority, limits, submissionId, isResumeOnly, rights);
   }
 
   /** Returns a copy with another {@code shouldRestart}. */
   public JobSubmission withRestart(boolean value) {
     return new JobSubmission(
-        query, shouldCommit, faults, value, priority, limits, submissionId, isResumeOnly);
+        query, shouldCommit, faults, value, priority, limits, submissionId, isResumeOnly, rights);
   }
 
   /** Returns a copy with another {@code priority}. */
   public JobSubmission withPriority(int value) {
     return new JobSubmission(
-        query, shouldCommit, faults, shouldRestart, value, limits, submissionId, isResumeOnly);
+        query,
+        shouldCommit,
+        faults,
+        shouldRestart,
+        value,
+        limits,
+        submissionId,
+        isResumeOnly,
+        rights);
   }
 
   /** Returns a copy with other {@code limits}. */
   public JobSubmission withLimits(JobLimits value) {
     return new JobSubmission(
-        query, shouldCommit, faults, shouldRestart, priority, value, submissionId, isResumeOnly);
+        query,
+        shouldCommit,
+        faults,
+        shouldRestart,
+        priority,
+        value,
+        submissionId,
+        isResumeOnly,
+        rights);
   }
 
   /** Returns a copy with another {@code submissionId}. */
   public JobSubmission withSubmissionId(String value) {
     return new JobSubmission(
-        query, shouldCommit, faults, shouldRestart, priority, limits, value, isResumeOnly);
+        query, shouldCommit, faults, shouldRestart, priority, limits, value, isResumeOnly, rights);
+  }
+
+  /** Returns a copy with other {@code rights}. */
+  public JobSubmission withRights(@Nullable UserRights value) {
+    return new JobSubmission(
+        query,
+        shouldCommit,
+        faults,
+        shouldRestart,
+        priority,
+        limits,
+        submissionId,
+        isResumeOnly,
+        value);
   }
 
   /** Returns a new submission that plans the same job again. */
   public JobSubmission toRestart() {
     return new JobSubmission(
-        query, shouldCommit, faults, true, priority, limits, generateSubmissionId(), false);
+        query, shouldCommit, faults, true, priority, limits, generateSubmissionId(), false, rights);
   }
 
   /** Returns the resend of a submission whose job has been stored. */
   public JobSubmission toResumeOnly() {
     return new JobSubmission(
-        query, shouldCommit, faults, false, priority, limits, submissionId, true);
+        query, shouldCommit, faults, false, priority, limits, submissionId, true, rights);
   }
 
   /** Not a UUID, whose SecureRandom would add to the start-up time of every command. */

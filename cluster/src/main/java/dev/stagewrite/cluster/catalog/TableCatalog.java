@@ -15,6 +15,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.StoredObject;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.MetadataChecksum;
@@ -47,19 +48,12 @@ public final class TableCatalog {
   private static final int THREAD_COUNT = 128;
   private final Environment environment;
   private final Location warehouse;
-  private final Executor executor =
-      ThreadPools.createBoundedExecutor("stagewrite-catalog", THREAD_COUNT);
-  private final LoadingCache<Location, CoalescingReader<Optional<LoadedTable>>> readers =
-      Caffeine.newBuilder()
-          .maximumSize(READER_LIMIT)
-          .build(location -> new CoalescingReader<>(() -> readTable(location), executor));
+  private final @Nullable UserRights rights;
+  private final Executor executor;
+  private final LoadingCache<Location, CoalescingReader<Optional<LoadedTable>>> readers;
 
   /** By the location of the metadata file. */
-  private final Cache<Location, LoadedTable> loadedTables =
-      Caffeine.newBuilder()
-          .maximumWeight(CACHE_LIMIT_BYTES)
-          .weigher((Location location, LoadedTable table) -> table.response().remaining())
-          .build();
+  private final Cache<Location, LoadedTable> loadedTables;
 
   /**
    * One version of a table.
@@ -76,6 +70,7 @@ public final class TableCatalog {
       long version,
       boolean isCurrent,
       @Nullable String jobId,
+      @Nullable String user,
       long timeMillis,
       String operation,
       @Nullable String rowCount,
@@ -90,6 +85,31 @@ public final class TableCatalog {
   public TableCatalog(Environment environment, Location warehouse) {
     this.environment = environment;
     this.warehouse = warehouse;
+    this.rights = null;
+    this.executor = ThreadPools.createBoundedExecutor("stagewrite-catalog", THREAD_COUNT);
+    this.readers =
+        Caffeine.newBuilder()
+            .maximumSize(READER_LIMIT)
+            .build(location -> new CoalescingReader<>(() -> readTable(location), executor));
+    this.loadedTables =
+        Caffeine.newBuilder()
+            .maximumWeight(CACHE_LIMIT_BYTES)
+            .weigher((Location location, LoadedTable table) -> table.response().remaining())
+            .build();
+  }
+
+  private TableCatalog(TableCatalog original, UserRights rights) {
+    this.environment = original.environment;
+    this.warehouse = original.warehouse;
+    this.rights = rights;
+    this.executor = original.executor;
+    this.readers = original.readers;
+    this.loadedTables = original.loadedTables;
+  }
+
+  /** Returns a view that has only the tables that a user may read; null is for an administrator. */
+  public TableCatalog withRights(@Nullable UserRights userRights) {
+    return userRights == null ? this : new TableCatalog(this, userRights);
   }
 
   /**
@@ -98,7 +118,7 @@ public final class TableCatalog {
    */
   public CompletableFuture<Optional<LoadedTable>> loadTable(List<String> namespace, String name) {
     return findLocation(namespace)
-        .filter(location -> isValidName(name))
+        .filter(location -> isValidName(name) && isReadable(location.resolve(name)))
         .map(location -> readers.get(location.resolve(name)).readValue())
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
@@ -135,7 +155,7 @@ public final class TableCatalog {
   public CompletableFuture<List<Version>> readHistory(Location table) {
     return CompletableFuture.supplyAsync(
         () ->
-            Table.at(environment, table).findHead().stream()
+            Table.at(environment.withRights(rights), table).findHead().stream()
                 .flatMap(
                     head ->
                         head.metadata().snapshots().stream()
@@ -145,6 +165,7 @@ public final class TableCatalog {
                                         snapshot.sequenceNumber(),
                                         snapshot.sequenceNumber() == head.getCurrentVersion(),
                                         snapshot.summary().get(TableHead.JOB_ID_PROPERTY),
+                                        snapshot.summary().get(TableHead.USER_PROPERTY),
                                         snapshot.timestampMillis(),
                                         snapshot.operation(),
                                         Objects.toString(
@@ -157,7 +178,7 @@ public final class TableCatalog {
 
   /** Returns the ids that start with {@code jobIdPrefix} of all jobs opened before this call. */
   public List<String> listJobIds(Location location, String jobIdPrefix) {
-    Table table = Table.at(environment, location);
+    Table table = Table.at(environment.withRights(rights), location);
     // A listing can omit a state that is rewritten during the wait. Its job has a plan or a
     // snapshot, and the head is read first because expiry can remove that snapshot.
     Set<String> candidateIds = new TreeSet<>();
@@ -232,7 +253,9 @@ public final class TableCatalog {
       boolean isListedHere =
           !location.equals(warehouse) || namespace.isEmpty() != name.equals(ROOT_NAMESPACE);
       if (kinds.get(index) == PrefixKind.TABLE) {
-        tables.add(name);
+        if (isReadable(children.get(index))) {
+          tables.add(name);
+        }
       } else if (kinds.get(index) == PrefixKind.NAMESPACE
           && isListedHere
           && !name.startsWith("_")
@@ -249,7 +272,12 @@ public final class TableCatalog {
         .store()
         .forEachPage(
             location, ObjectStore.Depth.CHILDREN, page -> prefixes.addAll(page.prefixes()));
+    prefixes.removeIf(prefix -> rights != null && !rights.canSee(prefix));
     return prefixes;
+  }
+
+  private boolean isReadable(Location location) {
+    return rights == null || rights.canRead(location);
   }
 
   private PrefixKind classifyPrefix(Location location) {

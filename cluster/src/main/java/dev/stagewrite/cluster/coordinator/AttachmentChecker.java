@@ -79,7 +79,7 @@ final class AttachmentChecker {
 
   private void compareInputs(JobSubmission submission) {
     QueryRequest request = submission.query();
-    Table table = Table.at(context.environment(), request.table());
+    Table table = Table.at(context.environment().withRights(submission.rights()), request.table());
     try {
       new JobStateMachine(table, request.jobId())
           .findState()

@@ -4,16 +4,22 @@ import dev.stagewrite.cluster.api.InspectionJobs;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the large checks of one job as inspection jobs, none of which outlives the term. */
 final class CheckJobs implements InspectionCluster {
   private final TermContext context;
   private final InspectionJobs inspections;
 
-  CheckJobs(TermContext context, JobEntry checkedJob, BooleanSupplier isStopped) {
+  CheckJobs(
+      TermContext context,
+      JobEntry checkedJob,
+      @Nullable UserRights rights,
+      BooleanSupplier isStopped) {
     this.context = context;
     this.inspections =
         new InspectionJobs(
@@ -24,7 +30,8 @@ final class CheckJobs implements InspectionCluster {
                 throw StagewriteException.of(
                     ErrorCode.FAILURE, "Job '%s' has stopped", checkedJob.key().jobId());
               }
-            });
+            },
+            rights);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.coordinator;
 
-import dev.stagewrite.cluster.api.JobComparison;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.api.JobProfile;
@@ -19,10 +20,10 @@ import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.scheduling.EventCounters;
-import dev.stagewrite.cluster.statement.StatementService;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.QueryExplanation;
@@ -34,6 +35,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,13 +61,17 @@ public final class Coordinator
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration WORKER_SILENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final int THROUGHPUT_SAMPLE_COUNT = 900;
+
+  /** Far longer than a session keeps a statement whose client is silent. */
+  private static final Duration SESSION_RETENTION = Duration.ofMinutes(10);
+
   private final Environment environment;
   private final String name;
   private final TaskRunner tasks;
   private final JobBackend backend;
   private final JobLimits defaultLimits;
   private final LeaderLease lease;
-  private final SqlService statements;
+  private final LoadingCache<Optional<UserRights>, UserSession> sessions;
   private final StatusRefresher statusRefresher;
   private final EventCounters counters = new EventCounters();
 
@@ -130,9 +136,13 @@ public final class Coordinator
     this.environment = environment;
     this.statusRefresher = new StatusRefresher(environment);
     this.name = settings.name();
-    this.statements =
-        new StatementService(
-            environment, this, backend::createEvaluator, /* distributesQueries= */ true);
+    this.sessions =
+        Caffeine.newBuilder()
+            .expireAfterAccess(SESSION_RETENTION)
+            .executor(Runnable::run)
+            .build(
+                rights ->
+                    new UserSession(this, environment.withRights(rights.orElse(null)), backend));
     this.lease = new LeaderLease(settings, environment.generateUuid(), tasks, new TermListener());
   }
 
@@ -168,12 +178,14 @@ public final class Coordinator
 
   @Override
   public StatementResult submitStatement(SqlSubmission submission) {
-    return callManager(current -> statements.submitStatement(submission));
+    return openSession(null).submitStatement(submission);
   }
 
-  /** Compares a request with the stored job that has its id. */
-  public JobComparison compareJob(QueryRequest request) {
-    return callManager(current -> backend.compareJob(request));
+  /**
+   * Returns this coordinator as a user with {@code rights} sees it; null is for an administrator.
+   */
+  public UserSession openSession(@Nullable UserRights rights) {
+    return sessions.get(Optional.ofNullable(rights));
   }
 
   /** Returns the profile of a running or stopped job. */
@@ -274,7 +286,7 @@ public final class Coordinator
     backend.close();
   }
 
-  private <T> T callManager(Function<JobManager, T> call) {
+  <T> T callManager(Function<JobManager, T> call) {
     JobManager current = manager;
     Role role = getRole();
     if (current == null || role != Role.ACTIVE) {

@@ -45,7 +45,10 @@ public final class InProcessCluster implements JobService, AutoCloseable {
     worker.connectInProcess(manager.getScheduler(), EPOCH);
     statements =
         new StatementService(
-            environment, manager, backend::createEvaluator, /* distributesQueries= */ false);
+            environment,
+            manager,
+            isCancelled -> backend.createEvaluator(null, isCancelled),
+            /* distributesQueries= */ false);
   }
 
   public SqlService getStatements() {

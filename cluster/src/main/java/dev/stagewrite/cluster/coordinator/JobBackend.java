@@ -9,6 +9,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.exchange.StageCopies;
 import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.planner.QueryExplanation;
@@ -81,10 +82,11 @@ interface JobBackend extends AutoCloseable {
       int slotCount,
       BooleanSupplier isCancelled);
 
-  QueryExplanation explainQuery(QueryRequest request, int slotCount);
+  /** Here and below, {@code rights} are those of the request's user; null for an administrator. */
+  QueryExplanation explainQuery(QueryRequest request, int slotCount, @Nullable UserRights rights);
 
   /** Compares a request with the stored job that has its id. */
-  JobComparison compareJob(QueryRequest request);
+  JobComparison compareJob(QueryRequest request, @Nullable UserRights rights);
 
   /** {@code countSlots} returns the number of slots at the time of each decision. */
   default StageGraph loadGraph(Job job, IntSupplier countSlots) {
@@ -101,7 +103,8 @@ interface JobBackend extends AutoCloseable {
       Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled);
 
   /** Returns the evaluator of statements, which may fail once {@code isCancelled} holds. */
-  default StatementEvaluator createEvaluator(BooleanSupplier isCancelled) {
+  default StatementEvaluator createEvaluator(
+      @Nullable UserRights rights, BooleanSupplier isCancelled) {
     throw new UnsupportedOperationException("This backend has no engine");
   }
 

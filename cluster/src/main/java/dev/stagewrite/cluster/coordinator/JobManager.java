@@ -14,6 +14,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.QueryExplanation;
@@ -319,7 +320,11 @@ final class JobManager implements JobService {
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
-    return context.backend().explainQuery(request, context.countSlots());
+    return explainQuery(request, null);
+  }
+
+  QueryExplanation explainQuery(QueryRequest request, @Nullable UserRights rights) {
+    return context.backend().explainQuery(request, context.countSlots(), rights);
   }
 
   JobRegistry getRegistry() {

@@ -385,7 +385,7 @@ final class ManagedJob implements StageTracker.Owner {
         .enableChecks(
             current.job,
             current.committer,
-            new CheckJobs(context, entry, () -> !isUsing(current)),
+            new CheckJobs(context, entry, current.job.getPlan().rights(), () -> !isUsing(current)),
             () -> !isUsing(current));
     Runnable commit =
         () -> {

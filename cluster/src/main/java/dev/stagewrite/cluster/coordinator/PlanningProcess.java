@@ -11,6 +11,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.NativeLibraries;
 import dev.stagewrite.planner.QueryJobOpener;
@@ -39,6 +40,9 @@ final class PlanningProcess {
     Object callBackend(QueryBackend backend, Environment environment);
   }
 
+  /** A request, with the rights of its user. */
+  record Call(Request request, @Nullable UserRights rights) {}
+
   /** The plan goes to the store, so its size does not matter to the coordinator. */
   record Open(JobSubmission submission, @Nullable String replacedPlanId, int slotCount)
       implements Request {
@@ -52,9 +56,7 @@ final class PlanningProcess {
           job != null,
           result.isNew(),
           result.warnings(),
-          job != null && environment.store() instanceof RecordCache cache
-              ? cache.listRecords(job)
-              : List.of());
+          job == null ? List.of() : backend.listCachedRecords(job));
     }
   }
 
@@ -68,21 +70,21 @@ final class PlanningProcess {
   record Explain(QueryRequest query, int slotCount) implements Request {
     @Override
     public Object callBackend(QueryBackend backend, Environment environment) {
-      return backend.explainQuery(query, slotCount);
+      return backend.explainQuery(query, slotCount, environment.getRights());
     }
   }
 
   record Compare(QueryRequest query) implements Request {
     @Override
     public Object callBackend(QueryBackend backend, Environment environment) {
-      return backend.compareJob(query);
+      return backend.compareJob(query, environment.getRights());
     }
   }
 
   record PlanStatement(SqlRequest statement) implements Request {
     @Override
     public Object callBackend(QueryBackend backend, Environment environment) {
-      return backend.createEvaluator(() -> false).planStatement(statement);
+      return backend.createEvaluator(environment.getRights(), () -> false).planStatement(statement);
     }
   }
 
@@ -127,10 +129,11 @@ final class PlanningProcess {
     WarmUp warmUp = new WarmUp(Path.of(arguments[0]));
     warmUp.startPlanning();
     CallableProcess.serveCalls(
-        Request.class,
-        request -> {
+        Call.class,
+        call -> {
           warmUp.stopSamples();
-          return request.callBackend(backend, environment);
+          return call.request()
+              .callBackend(backend, environment.withRights(call.rights()).openScope());
         });
   }
 }

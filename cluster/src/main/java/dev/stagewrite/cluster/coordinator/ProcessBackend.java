@@ -11,6 +11,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.QueryExplanation;
@@ -72,6 +73,7 @@ final class ProcessBackend implements JobBackend {
     PlanningProcess.Opened opened =
         sendRequest(
             new PlanningProcess.Open(submission, replacedPlanId, slotCount),
+            submission.rights(),
             PlanningProcess.Opened.class,
             isCancelled);
     cache.addRecords(opened.records());
@@ -87,29 +89,36 @@ final class ProcessBackend implements JobBackend {
   }
 
   @Override
-  public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
+  public QueryExplanation explainQuery(
+      QueryRequest request, int slotCount, @Nullable UserRights rights) {
     return sendRequest(
-        new PlanningProcess.Explain(request, slotCount), QueryExplanation.class, () -> false);
+        new PlanningProcess.Explain(request, slotCount),
+        rights,
+        QueryExplanation.class,
+        () -> false);
   }
 
   @Override
-  public JobComparison compareJob(QueryRequest request) {
-    return sendRequest(new PlanningProcess.Compare(request), JobComparison.class, () -> false);
+  public JobComparison compareJob(QueryRequest request, @Nullable UserRights rights) {
+    return sendRequest(
+        new PlanningProcess.Compare(request), rights, JobComparison.class, () -> false);
   }
 
   @Override
   public void enableChecks(
       Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
-    CheckRunner.enableChecks(job, committer, createEvaluator(isCancelled), cluster);
+    CheckRunner.enableChecks(
+        job, committer, createEvaluator(job.getPlan().rights(), isCancelled), cluster);
   }
 
   @Override
-  public StatementEvaluator createEvaluator(BooleanSupplier isCancelled) {
+  public StatementEvaluator createEvaluator(
+      @Nullable UserRights rights, BooleanSupplier isCancelled) {
     return new StatementEvaluator() {
       @Override
       public StatementPlan planStatement(SqlRequest request) {
         return sendRequest(
-            new PlanningProcess.PlanStatement(request), StatementPlan.class, isCancelled);
+            new PlanningProcess.PlanStatement(request), rights, StatementPlan.class, isCancelled);
       }
 
       @Override
@@ -117,6 +126,7 @@ final class ProcessBackend implements JobBackend {
         return Stream.of(
                 sendRequest(
                     new PlanningProcess.RunLocally(request, sizeLimitBytes),
+                    rights,
                     QueryResult[].class,
                     isCancelled))
             .findAny();
@@ -125,13 +135,17 @@ final class ProcessBackend implements JobBackend {
       @Override
       public QueryResult readStagedRows(QueryRequest request) {
         return sendRequest(
-            new PlanningProcess.ReadStagedRows(request), QueryResult.class, isCancelled);
+            new PlanningProcess.ReadStagedRows(request), rights, QueryResult.class, isCancelled);
       }
     };
   }
 
   private <T> T sendRequest(
-      PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled) {
+      PlanningProcess.Request body,
+      @Nullable UserRights rights,
+      Class<T> resultType,
+      BooleanSupplier isCancelled) {
+    PlanningProcess.Call request = new PlanningProcess.Call(body, rights);
     try {
       for (int repetitionCount = 0; ; repetitionCount++) {
         try {
@@ -152,7 +166,7 @@ final class ProcessBackend implements JobBackend {
   }
 
   private <T> T sendIsolatedRequest(
-      PlanningProcess.Request request, Class<T> resultType, BooleanSupplier isCancelled)
+      PlanningProcess.Call request, Class<T> resultType, BooleanSupplier isCancelled)
       throws InterruptedException {
     do {
       checkNotCancelled(isCancelled);

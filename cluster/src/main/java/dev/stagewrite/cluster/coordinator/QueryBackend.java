@@ -2,10 +2,12 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.statement.StatementEvaluator;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.PlanningEngineCache;
@@ -30,11 +32,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Produces jobs from SQL queries. */
 final class QueryBackend implements JobBackend {
-  private final Environment environment;
+  private final Environment nodeEnvironment;
   private final PlanningEngineCache planningEngines = new PlanningEngineCache();
 
   QueryBackend(Environment environment) {
-    this.environment = environment;
+    this.nodeEnvironment = environment;
+  }
+
+  /** Each request has its user's rights, and only the credentials that catalogs vend to it. */
+  private Environment openScope(@Nullable UserRights rights) {
+    return nodeEnvironment.withRights(rights).openScope();
   }
 
   @Override
@@ -43,8 +50,9 @@ final class QueryBackend implements JobBackend {
       @Nullable String replacedPlanId,
       int slotCount,
       BooleanSupplier isCancelled) {
+    Environment environment = openScope(submission.rights());
     if (submission.isResumeOnly()) {
-      return resumeJob(submission);
+      return resumeJob(environment, submission);
     }
     QueryRequest request = submission.query();
     JobOpener.Planner planner =
@@ -68,7 +76,8 @@ final class QueryBackend implements JobBackend {
   }
 
   /** Reports an ended job whatever its inputs are now: the first request has compared them. */
-  private QueryJobOpener.Result resumeJob(JobSubmission submission) {
+  private static QueryJobOpener.Result resumeJob(
+      Environment environment, JobSubmission submission) {
     QueryRequest request = submission.query();
     JobOpener.Planner refusingPlanner =
         head -> {
@@ -82,29 +91,40 @@ final class QueryBackend implements JobBackend {
         : QueryJobOpener.openJob(environment, request, false, refusingPlanner);
   }
 
+  /** Returns the records of {@code job} that this process has written lately. */
+  List<RecordCache.CachedRecord> listCachedRecords(Job job) {
+    return nodeEnvironment.store() instanceof RecordCache cache
+        ? cache.listRecords(job)
+        : List.of();
+  }
+
   /** Plans a query without inputs, so that the first job finds an engine and loaded classes. */
   void warmUpPlanner() {
     WarmUp.planWithoutInputs(planningEngines);
   }
 
   @Override
-  public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
-    return new QueryPlanner(environment, slotCount, planningEngines).explainQuery(request);
+  public QueryExplanation explainQuery(
+      QueryRequest request, int slotCount, @Nullable UserRights rights) {
+    return new QueryPlanner(openScope(rights), slotCount, planningEngines).explainQuery(request);
   }
 
   @Override
-  public JobComparison compareJob(QueryRequest request) {
-    return JobComparator.compareJob(environment, request);
+  public JobComparison compareJob(QueryRequest request, @Nullable UserRights rights) {
+    return JobComparator.compareJob(openScope(rights), request);
   }
 
   @Override
   public void enableChecks(
       Job job, Committer committer, InspectionCluster cluster, BooleanSupplier isCancelled) {
-    CheckRunner.enableChecks(job, committer, new TableQuery(environment), cluster);
+    CheckRunner.enableChecks(
+        job, committer, new TableQuery(openScope(job.getPlan().rights())), cluster);
   }
 
   @Override
-  public StatementEvaluator createEvaluator(BooleanSupplier isCancelled) {
+  public StatementEvaluator createEvaluator(
+      @Nullable UserRights rights, BooleanSupplier isCancelled) {
+    Environment environment = openScope(rights);
     TableQuery queries = new TableQuery(environment);
     return new StatementEvaluator() {
       @Override

@@ -5,38 +5,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.UserAccessException;
+import dev.stagewrite.core.storage.UserRights;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
-import java.security.MessageDigest;
+import io.vertx.ext.web.handler.SecurityPolicyHandler;
 import java.util.Base64;
 import java.util.Objects;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Lets a request pass only with a credential that its path accepts. */
+/** Identifies the caller of each request, and refuses one whom its route does not admit. */
 final class Authenticator implements Handler<RoutingContext> {
-  /** A probe of Kubernetes or a load balancer has no credential, so it gets no details. */
-  static final String PROBE_PATH = "/healthz";
-
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String BASIC_PREFIX = "Basic ";
-  private static final String FULL_TOKEN_KEY = "hasFullToken";
-  private static final Set<String> READ_ONLY_OPERATIONS =
-      Set.of("/api/v2/progress", "/api/v2/profile", "/api/v2/history");
+  private static final String CALLER_KEY = "caller";
 
-  private final ServerSettings settings;
+  private final Credentials credentials;
 
-  Authenticator(ServerSettings settings) {
-    this.settings = settings;
+  Authenticator(Credentials credentials) {
+    this.credentials = credentials;
   }
 
   @Override
   public void handle(RoutingContext context) {
     String header = Objects.requireNonNullElse(context.request().getHeader("Authorization"), "");
-    String path;
     try {
-      path = context.normalizedPath();
+      context.normalizedPath();
       // Decodes the query, which would otherwise fail in a route.
       context.request().params();
     } catch (IllegalArgumentException e) {
@@ -44,27 +38,37 @@ final class Authenticator implements Handler<RoutingContext> {
           context, StagewriteException.ofInvalidInput("The URL has an invalid percent escape"));
       return;
     }
-    boolean isCatalog = path.startsWith(CatalogRoutes.PATH_PREFIX);
-    // A browser attaches a Basic credential to requests of other sites too, so it is valid only for
-    // reading pages.
-    boolean isPage =
-        !isCatalog
-            && !path.startsWith("/api/")
-            && context.request().method().equals(HttpMethod.GET);
     String token =
         header.startsWith(BEARER_PREFIX)
             ? header.substring(BEARER_PREFIX.length())
-            : isPage ? decodePassword(header) : "";
-    boolean hasFullToken =
-        matchesToken(token, settings.token()) || matchesToken(token, settings.secondaryToken());
-    context.put(FULL_TOKEN_KEY, hasFullToken);
-    if (hasFullToken
-        || path.equals(PROBE_PATH)
-        || ((isCatalog || isPage || READ_ONLY_OPERATIONS.contains(path))
-            && (matchesToken(token, settings.readToken())
-                || matchesToken(token, settings.secondaryReadToken())))) {
-      context.next();
-    } else if (isCatalog) {
+            : isPage(context) ? decodePassword(header) : "";
+    context.put(CALLER_KEY, credentials.identifyCaller(token));
+    context.next();
+  }
+
+  static Caller getCaller(RoutingContext context) {
+    return Objects.requireNonNull(context.get(CALLER_KEY));
+  }
+
+  /** Returns the first handler of a route. It runs before the request's body is read. */
+  static SecurityPolicyHandler createGuard(RouteRight right) {
+    return context -> {
+      if (right.admits(getCaller(context))) {
+        context.next();
+      } else {
+        refuseRequest(context);
+      }
+    };
+  }
+
+  private static void refuseRequest(RoutingContext context) {
+    UserRights rights = getCaller(context).rights();
+    if (rights != null) {
+      NodeServer.sendFailure(
+          context,
+          new UserAccessException(
+              "User '%s' may not call %s".formatted(rights.name(), context.normalizedPath())));
+    } else if (isCatalog(context)) {
       CatalogRoutes.sendError(
           context,
           401,
@@ -73,7 +77,7 @@ final class Authenticator implements Handler<RoutingContext> {
     } else {
       context
           .response()
-          .putHeader("WWW-Authenticate", isPage ? "Basic realm=\"Stagewrite\"" : "Bearer");
+          .putHeader("WWW-Authenticate", isPage(context) ? "Basic realm=\"Stagewrite\"" : "Bearer");
       NodeServer.sendJson(
           context,
           401,
@@ -82,14 +86,18 @@ final class Authenticator implements Handler<RoutingContext> {
     }
   }
 
-  /** Returns false for a request that passed with the read token. */
-  static boolean hasFullToken(RoutingContext context) {
-    return context.<Boolean>get(FULL_TOKEN_KEY, false);
+  private static boolean isCatalog(RoutingContext context) {
+    return context.normalizedPath().startsWith(CatalogRoutes.PATH_PREFIX);
   }
 
-  private static boolean matchesToken(String actual, @Nullable String expected) {
-    return expected != null
-        && MessageDigest.isEqual(actual.getBytes(UTF_8), expected.getBytes(UTF_8));
+  /**
+   * A browser attaches a Basic credential to requests of other sites too, so it is valid only for
+   * reading pages.
+   */
+  private static boolean isPage(RoutingContext context) {
+    return !isCatalog(context)
+        && !context.normalizedPath().startsWith("/api/")
+        && context.request().method().equals(HttpMethod.GET);
   }
 
   /** Returns the password of a Basic credential, or an empty text if {@code header} is none. */

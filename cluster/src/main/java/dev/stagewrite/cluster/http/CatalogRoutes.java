@@ -10,7 +10,6 @@ import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Route;
-import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
@@ -59,17 +58,17 @@ final class CatalogRoutes {
         Map.of("error", Map.of("message", message, "type", type, "code", statusCode)));
   }
 
-  void addRoutes(Router router) {
-    router
-        .get("/v1/config")
+  void addRoutes(NodeServer server) {
+    server
+        .addGetRoute(RouteRight.OBSERVE, "/v1/config")
         .handler(
             context ->
                 NodeServer.sendJson(
                     context,
                     200,
                     Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS)));
-    router
-        .get("/v1/namespaces")
+    server
+        .addGetRoute(RouteRight.OBSERVE, "/v1/namespaces")
         .handler(
             context ->
                 sendChildren(
@@ -83,12 +82,12 @@ final class CatalogRoutes {
                                     name ->
                                         Stream.concat(parent.stream(), Stream.of(name)).toList())
                                 .toList())));
-    addReadRoute(router, NAMESPACE_PATH)
+    addReadRoute(server, NAMESPACE_PATH)
         .handler(
             createNamespaceHandler(
                 (namespace, children) -> Map.of("namespace", namespace, "properties", Map.of())));
-    router
-        .get(NAMESPACE_PATH + "/tables")
+    server
+        .addGetRoute(RouteRight.OBSERVE, NAMESPACE_PATH + "/tables")
         .handler(
             createNamespaceHandler(
                 (namespace, children) ->
@@ -97,9 +96,9 @@ final class CatalogRoutes {
                         children.tables().stream()
                             .map(name -> Map.of("namespace", namespace, "name", name))
                             .toList())));
-    addReadRoute(router, TABLE_PATH).handler(this::sendTable);
-    router
-        .route(PATH_PREFIX + "*")
+    addReadRoute(server, TABLE_PATH).handler(this::sendTable);
+    server
+        .addRoute(RouteRight.OBSERVE, route -> route.path(PATH_PREFIX + "*"))
         .handler(
             context -> {
               if (context.request().method().equals(HttpMethod.GET)
@@ -125,7 +124,7 @@ final class CatalogRoutes {
     String name = context.pathParam("table");
     sendWhenLoaded(
         context,
-        catalog.loadTable(namespace, name),
+        catalog.withRights(Authenticator.getCaller(context).rights()).loadTable(namespace, name),
         "NoSuchTableException",
         "Table does not exist: " + String.join(".", namespace) + "." + name,
         table -> {
@@ -145,8 +144,10 @@ final class CatalogRoutes {
         });
   }
 
-  private static Route addReadRoute(Router router, String path) {
-    return router.route(path).method(HttpMethod.GET).method(HttpMethod.HEAD);
+  private static Route addReadRoute(NodeServer server, String path) {
+    return server.addRoute(
+        RouteRight.OBSERVE,
+        route -> route.path(path).method(HttpMethod.GET).method(HttpMethod.HEAD));
   }
 
   private Handler<RoutingContext> createNamespaceHandler(
@@ -161,7 +162,7 @@ final class CatalogRoutes {
     List<String> namespace = splitNamespace(encodedNamespace);
     sendWhenLoaded(
         context,
-        catalog.listChildren(namespace),
+        catalog.withRights(Authenticator.getCaller(context).rights()).listChildren(namespace),
         "NoSuchNamespaceException",
         "Namespace does not exist: " + String.join(".", namespace),
         children -> NodeServer.sendJson(context, 200, createResponse.apply(namespace, children)));

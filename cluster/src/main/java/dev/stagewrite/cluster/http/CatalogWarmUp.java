@@ -33,7 +33,7 @@ public final class CatalogWarmUp {
         new ServerSettings(HOST, 0, UUID.randomUUID().toString(), null, null, null);
     try (NodeServer server =
         new NodeServer(settings, 1, () -> new NodeServer.Health(true, Map.of()))) {
-      new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server.getRouter());
+      new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server);
       server.startListening();
       URI uri =
           URI.create(

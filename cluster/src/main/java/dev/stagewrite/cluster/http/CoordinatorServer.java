@@ -6,8 +6,10 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.coordinator.UserSession;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.core.ErrorCode;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.nio.file.Path;
@@ -17,7 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,77 +56,137 @@ public final class CoordinatorServer implements AutoCloseable {
       TableCatalog catalog,
       TableOperations tables,
       ServerSettings settings,
+      UserDirectory users,
       @Nullable Path trustedCertificates) {
     this.coordinator = coordinator;
     this.server =
         new NodeServer(
             settings,
+            users,
             Math.min(MAXIMUM_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors()),
             () -> checkHealth(coordinator));
     this.forwarder =
         new RequestForwarder(
             coordinator, server.getVertx(), settings.certificate() != null, trustedCertificates);
+    addJobOperations(catalog);
+    addTableOperations(catalog, tables, settings.certificate() == null ? "http://" : "https://");
+    server
+        .addGetRoute(RouteRight.ADMINISTER, WebSocketConnections.WORK_PATH)
+        .handler(this::acceptWorker);
+    server
+        .addRoute(RouteRight.EXECUTE, route -> route.pathRegex("/api/(?!v2/).*"))
+        .handler(this::refuseOtherVersion);
+    new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server);
+    new StatusRoutes(coordinator, catalog, forwarder).addRoutes(server);
+    server.addGauge(
+        "coordinator.users_file_valid",
+        "0 while the users file is invalid, and its last valid content applies",
+        () -> users.isCurrent() ? 1 : 0);
+    new CoordinatorMetrics(coordinator, server).registerMetrics();
+    server.startListening();
+  }
+
+  private void addJobOperations(TableCatalog catalog) {
     addOperation(
         "submit",
+        RouteRight.EXECUTE,
         FORWARDED_POLL_TIMEOUT,
-        body -> coordinator.submitJob(RequestDecoder.decodeSubmission(body)));
+        (caller, body) -> openSession(caller).submitJob(RequestDecoder.decodeSubmission(body)));
     addOperation(
         "sql",
+        RouteRight.EXECUTE,
         FORWARDED_POLL_TIMEOUT,
-        body -> coordinator.submitStatement(RequestDecoder.decodeSqlSubmission(body)));
+        (caller, body) ->
+            openSession(caller).submitStatement(RequestDecoder.decodeSqlSubmission(body)));
     addOperation(
         "progress",
+        RouteRight.OBSERVE,
         FORWARDED_POLL_TIMEOUT,
-        body -> coordinator.awaitSubmission(RequestDecoder.decodeSubmissionKey(body)));
+        (caller, body) ->
+            openSession(caller).awaitSubmission(RequestDecoder.decodeSubmissionKey(body)));
     addOperation(
         "explain",
+        RouteRight.EXECUTE,
         CoordinatorClient.EXPLAIN_TIMEOUT,
-        body -> coordinator.explainQuery(RequestDecoder.decodeQuery(body)));
+        (caller, body) -> openSession(caller).explainQuery(RequestDecoder.decodeQuery(body)));
     addOperation(
         "compare",
+        RouteRight.EXECUTE,
         CoordinatorClient.EXPLAIN_TIMEOUT,
-        body -> coordinator.compareJob(RequestDecoder.decodeQuery(body)));
+        (caller, body) -> openSession(caller).compareJob(RequestDecoder.decodeQuery(body)));
     addOperation(
         "jobs",
+        RouteRight.EXECUTE,
         CoordinatorClient.EXPLAIN_TIMEOUT,
-        body -> {
+        (caller, body) -> {
           RequestDecoder.JobListRequest request = RequestDecoder.decodeJobListRequest(body);
-          return Map.of("jobIds", catalog.listJobIds(request.table(), request.jobIdPrefix()));
+          return Map.of(
+              "jobIds",
+              catalog
+                  .withRights(caller.rights())
+                  .listJobIds(request.table(), request.jobIdPrefix()));
         });
     addOperation(
         "abort",
+        RouteRight.EXECUTE,
         FORWARDED_STORE_TIMEOUT,
-        body -> coordinator.abortJob(RequestDecoder.decodeKey(body)));
+        (caller, body) -> openSession(caller).abortJob(RequestDecoder.decodeKey(body)));
     addOperation(
         "profile",
+        RouteRight.OBSERVE,
         FORWARDED_STORE_TIMEOUT,
-        body -> coordinator.getProfile(RequestDecoder.decodeKey(body)));
+        (caller, body) -> openSession(caller).getProfile(RequestDecoder.decodeKey(body)));
+  }
+
+  private void addTableOperations(TableCatalog catalog, TableOperations tables, String scheme) {
     addOperation(
         "history",
+        RouteRight.OBSERVE,
         FORWARDED_STORE_TIMEOUT,
-        body -> Map.of("versions", catalog.readHistory(RequestDecoder.decodeTable(body)).join()));
-    addOperation("expire", CoordinatorClient.EXPLAIN_TIMEOUT, tables::expireVersions);
-    addOperation("gc", CoordinatorClient.EXPLAIN_TIMEOUT, tables::collectGarbage);
-    addOperation("tag", FORWARDED_STORE_TIMEOUT, tables::changeTag);
-    addOperation("rollback", FORWARDED_STORE_TIMEOUT, tables::rollBack);
+        (caller, body) ->
+            Map.of(
+                "versions",
+                catalog
+                    .withRights(caller.rights())
+                    .readHistory(RequestDecoder.decodeTable(body))
+                    .join()));
+    addOperation(
+        "expire",
+        RouteRight.EXECUTE,
+        CoordinatorClient.EXPLAIN_TIMEOUT,
+        (caller, body) -> tables.expireVersions(body, caller.rights()));
+    addOperation(
+        "gc",
+        RouteRight.EXECUTE,
+        CoordinatorClient.EXPLAIN_TIMEOUT,
+        (caller, body) -> tables.collectGarbage(body, caller.rights()));
+    addOperation(
+        "tag",
+        RouteRight.EXECUTE,
+        FORWARDED_STORE_TIMEOUT,
+        (caller, body) -> tables.changeTag(body, caller.rights()));
+    addOperation(
+        "rollback",
+        RouteRight.EXECUTE,
+        FORWARDED_STORE_TIMEOUT,
+        (caller, body) -> tables.rollBack(body, caller.rights()));
     addOperation(
         "verify",
+        RouteRight.EXECUTE,
         CoordinatorClient.EXPLAIN_TIMEOUT,
-        body ->
+        (caller, body) ->
             tables.verifyTable(
                 body,
+                caller.rights(),
                 Map.of(
                     "STAGEWRITE_TOKEN",
-                    settings.token(),
+                    caller.token(),
                     "STAGEWRITE_COORDINATORS",
-                    (settings.certificate() == null ? "http://" : "https://")
-                        + coordinator.getActiveName())));
-    server.getRouter().get(WebSocketConnections.WORK_PATH).handler(this::acceptWorker);
-    server.getRouter().routeWithRegex("/api/(?!v2/).*").handler(this::refuseOtherVersion);
-    new CatalogRoutes(catalog, server.getRegistry()).addRoutes(server.getRouter());
-    new StatusRoutes(coordinator, catalog, forwarder).addRoutes(server.getRouter());
-    new CoordinatorMetrics(coordinator, server).registerMetrics();
-    server.startListening();
+                    scheme + coordinator.getActiveName())));
+  }
+
+  private UserSession openSession(Caller caller) {
+    return coordinator.openSession(caller.rights());
   }
 
   public int getPort() {
@@ -188,10 +250,12 @@ public final class CoordinatorServer implements AutoCloseable {
   }
 
   private void addOperation(
-      String name, Duration forwardedTimeout, Function<byte[], Object> operation) {
+      String name,
+      RouteRight right,
+      Duration forwardedTimeout,
+      BiFunction<Caller, byte[], Object> operation) {
     server
-        .getRouter()
-        .post("/api/v2/" + name)
+        .addRoute(right, route -> route.method(HttpMethod.POST).path("/api/v2/" + name))
         .handler(BodyHandler.create(false).setBodyLimit(BODY_LIMIT_BYTES))
         .handler(
             context -> {
@@ -209,7 +273,10 @@ public final class CoordinatorServer implements AutoCloseable {
                   () -> {
                     try {
                       NodeServer.sendJson(
-                          context, 200, SqlRedactor.redactResponse(context, operation.apply(body)));
+                          context,
+                          200,
+                          SqlRedactor.redactResponse(
+                              context, operation.apply(Authenticator.getCaller(context), body)));
                     } catch (RuntimeException e) {
                       NodeServer.sendFailure(context, e);
                     }

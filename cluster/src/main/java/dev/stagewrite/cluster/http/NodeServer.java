@@ -5,6 +5,7 @@ import dev.stagewrite.cluster.coordinator.NotActiveException;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.UserAccessException;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -16,7 +17,9 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -31,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The HTTP server of a coordinator or a worker: authentication, TLS, health and metrics. */
 final class NodeServer implements AutoCloseable {
@@ -48,6 +52,11 @@ final class NodeServer implements AutoCloseable {
   record Health(boolean isReady, Object details) {}
 
   NodeServer(ServerSettings settings, int eventLoopCount, Supplier<Health> health) {
+    this(settings, UserDirectory.EMPTY, eventLoopCount, health);
+  }
+
+  NodeServer(
+      ServerSettings settings, UserDirectory users, int eventLoopCount, Supplier<Health> health) {
     this.settings = settings;
     this.eventLoopCount = eventLoopCount;
     this.vertx =
@@ -70,20 +79,18 @@ final class NodeServer implements AutoCloseable {
           "When the first certificate of this node's chain expires",
           () -> expirySeconds);
     }
-    router.route().handler(new Authenticator(settings));
-    router
-        .get(Authenticator.PROBE_PATH)
+    router.route().handler(new Authenticator(new Credentials(settings, users)));
+    // A probe of Kubernetes or a load balancer has no credential.
+    addGetRoute(RouteRight.PUBLIC, "/healthz")
         .handler(
             context -> context.response().setStatusCode(health.get().isReady() ? 200 : 503).end());
-    router
-        .get("/_admin/health")
+    addGetRoute(RouteRight.OBSERVE, "/_admin/health")
         .handler(
             context -> {
               Health current = health.get();
               sendJson(context, current.isReady() ? 200 : 503, current.details());
             });
-    router
-        .get("/_admin/metrics")
+    addGetRoute(RouteRight.MONITOR, "/_admin/metrics")
         .blockingHandler(
             context ->
                 context
@@ -132,9 +139,13 @@ final class NodeServer implements AutoCloseable {
     Failure failure = Failure.of(thrown);
     boolean isRetryable =
         thrown instanceof NotActiveException || failure.code() == ErrorCode.STORE_UNAVAILABLE;
+    int refusalStatus =
+        thrown instanceof UserAccessException || thrown.getCause() instanceof UserAccessException
+            ? 403
+            : 400;
     sendJson(
         context,
-        isRetryable ? 503 : failure.code() == ErrorCode.INVALID_INPUT ? 400 : 500,
+        isRetryable ? 503 : failure.code() == ErrorCode.INVALID_INPUT ? refusalStatus : 500,
         failure);
   }
 
@@ -142,8 +153,15 @@ final class NodeServer implements AutoCloseable {
     return vertx;
   }
 
-  Router getRouter() {
-    return router;
+  /**
+   * Adds the route that {@code selector} creates. It is the only way to one, so each has a right.
+   */
+  Route addRoute(RouteRight right, UnaryOperator<Route> selector) {
+    return selector.apply(router.route()).handler(Authenticator.createGuard(right));
+  }
+
+  Route addGetRoute(RouteRight right, String path) {
+    return addRoute(right, route -> route.method(HttpMethod.GET).path(path));
   }
 
   MeterRegistry getRegistry() {
@@ -170,6 +188,9 @@ final class NodeServer implements AutoCloseable {
 
   /** Returns once the port is bound. */
   void startListening() {
+    // Without a credential, a caller does not learn which paths exist.
+    addRoute(RouteRight.EXECUTE, route -> route.path("/api/*")).handler(RoutingContext::next);
+    addRoute(RouteRight.OBSERVE, route -> route).handler(RoutingContext::next);
     HttpServerOptions options =
         new HttpServerOptions()
             .setAcceptBacklog(ACCEPT_BACKLOG)

@@ -27,22 +27,17 @@ import java.util.stream.Stream;
 final class RequestDecoder {
   private RequestDecoder() {}
 
-  record TableRequest(String table) {
-    TableRequest {
-      requireNonNull(table, "table is missing");
-    }
-  }
+  record TableRequest(Location table) {}
 
   record JobListRequest(Location table, String jobIdPrefix) {
     JobListRequest {
-      requireNonNull(table, "table is missing");
+
       requireNonNull(jobIdPrefix, "jobIdPrefix is missing");
     }
   }
 
   static JobListRequest decodeJobListRequest(byte[] body) {
-    JobListRequest request = convertTree(parseBody(body), JobListRequest.class);
-    return new JobListRequest(normalizeLocation(request.table().uri()), request.jobIdPrefix());
+    return decodeTableRequest(body, JobListRequest.class);
   }
 
   static JobSubmission decodeSubmission(byte[] body) {
@@ -74,24 +69,23 @@ final class RequestDecoder {
   }
 
   static JobKey decodeKey(byte[] body) {
-    JobKey key = convertTree(parseBody(body), JobKey.class);
-    return new JobKey(normalizeLocation(key.table().uri()), key.jobId());
+    return decodeTableRequest(body, JobKey.class);
   }
 
   static SubmissionKey decodeSubmissionKey(byte[] body) {
-    SubmissionKey key = convertTree(parseBody(body), SubmissionKey.class);
-    return new SubmissionKey(normalizeLocation(key.table().uri()), key.jobId(), key.submissionId());
+    return decodeTableRequest(body, SubmissionKey.class);
   }
 
   static Location decodeTable(byte[] body) {
-    return normalizeLocation(convertTree(parseBody(body), TableRequest.class).table());
+    return decodeTableRequest(body, TableRequest.class).table();
   }
 
   /** Decodes a request whose property {@code table} is a location, and normalizes that. */
   static <T> T decodeTableRequest(byte[] body, Class<T> type) {
     ObjectNode tree = parseBody(body);
     if (!tree.path("table").isTextual()) {
-      throw StagewriteException.ofInvalidInput("The request needs table as a string");
+      throw StagewriteException.ofInvalidInput(
+          "Malformed request: table is missing, or is not a string");
     }
     return convertTree(
         tree.put("table", normalizeLocation(tree.path("table").asText()).uri()), type);

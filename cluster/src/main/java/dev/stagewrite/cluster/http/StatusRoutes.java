@@ -11,9 +11,10 @@ import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.UserRights;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.ext.web.Router;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The status page: static files, and the JSON documents that its script renders. */
 final class StatusRoutes {
@@ -31,8 +33,10 @@ final class StatusRoutes {
   private static final int PROFILE_THREAD_COUNT = 64;
   private static final int PROFILE_READER_LIMIT = 1000;
 
+  private record ProfileKey(JobKey job, @Nullable UserRights rights) {}
+
   /** The pages of one job share a thread, so that a hung catalog blocks no other request. */
-  private final LoadingCache<JobKey, CoalescingReader<JobProfile>> profileReaders;
+  private final LoadingCache<ProfileKey, CoalescingReader<JobProfile>> profileReaders;
 
   private final Coordinator coordinator;
   private final TableCatalog catalog;
@@ -46,32 +50,52 @@ final class StatusRoutes {
     this.profileReaders =
         Caffeine.newBuilder()
             .maximumSize(PROFILE_READER_LIMIT)
-            .build(key -> new CoalescingReader<>(() -> coordinator.getProfile(key), threads));
+            .build(
+                key ->
+                    new CoalescingReader<>(
+                        () -> coordinator.openSession(key.rights()).getProfile(key.job()),
+                        threads));
   }
 
-  void addRoutes(Router router) {
-    addFile(router, "/", "status.html", "text/html");
-    addFile(router, "/status.css", "status.css", "text/css");
-    addFile(router, "/job", "job.html", "text/html");
+  void addRoutes(NodeServer server) {
+    addFile(server, "/", "status.html", "text/html");
+    addFile(server, "/status.css", "status.css", "text/css");
+    addFile(server, "/job", "job.html", "text/html");
     for (String name : List.of("common.js", "status.js", "job.js")) {
-      addFile(router, "/" + name, name, "text/javascript");
+      addFile(server, "/" + name, name, "text/javascript");
     }
-    router.get("/job.json").handler(this::forwardToActive).handler(this::sendProfile);
-    router.get("/active-status.json").handler(this::forwardToActive);
-    router
-        .getWithRegex("/(active-)?status\\.json")
+    server
+        .addGetRoute(RouteRight.OBSERVE, "/job.json")
+        .handler(this::forwardToActive)
+        .handler(this::sendProfile);
+    server.addGetRoute(RouteRight.OBSERVE, "/active-status.json").handler(this::forwardToActive);
+    server
+        .addRoute(
+            RouteRight.OBSERVE,
+            route -> route.method(HttpMethod.GET).pathRegex("/(active-)?status\\.json"))
         .blockingHandler(
             context ->
                 NodeServer.sendJson(
-                    context, 200, SqlRedactor.redactResponse(context, coordinator.readStatus())),
+                    context,
+                    200,
+                    SqlRedactor.redactResponse(
+                        context,
+                        coordinator
+                            .openSession(Authenticator.getCaller(context).rights())
+                            .readStatus())),
             false);
-    router
-        .get("/history.json")
+    server
+        .addGetRoute(RouteRight.OBSERVE, "/history.json")
         .handler(
             context ->
                 Future.succeededFuture(context.request().getParam("table", ""))
                     .map(Location::parse)
-                    .compose(table -> Future.fromCompletionStage(catalog.readHistory(table)))
+                    .compose(
+                        table ->
+                            Future.fromCompletionStage(
+                                catalog
+                                    .withRights(Authenticator.getCaller(context).rights())
+                                    .readHistory(table)))
                     .onSuccess(
                         versions -> NodeServer.sendJson(context, 200, Map.of("versions", versions)))
                     .onFailure(thrown -> NodeServer.sendFailure(context, thrown)));
@@ -92,19 +116,25 @@ final class StatusRoutes {
             request ->
                 new JobKey(
                     Location.parse(request.getParam("table", "")), request.getParam("jobId", "")))
-        .compose(key -> Future.fromCompletionStage(profileReaders.get(key).readValue()))
+        .compose(
+            key ->
+                Future.fromCompletionStage(
+                    profileReaders
+                        .get(new ProfileKey(key, Authenticator.getCaller(context).rights()))
+                        .readValue()))
         .onSuccess(
             profile ->
                 NodeServer.sendJson(context, 200, SqlRedactor.redactResponse(context, profile)))
         .onFailure(thrown -> NodeServer.sendFailure(context, thrown));
   }
 
-  private static void addFile(Router router, String path, String resourceName, String mediaType) {
+  private static void addFile(
+      NodeServer server, String path, String resourceName, String mediaType) {
     try (InputStream input =
         requireNonNull(StatusRoutes.class.getResourceAsStream(resourceName), resourceName)) {
       byte[] content = input.readAllBytes();
-      router
-          .get(path)
+      server
+          .addGetRoute(RouteRight.OBSERVE, path)
           .handler(
               context ->
                   context

@@ -11,6 +11,7 @@ import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.GarbageReport;
 import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import java.time.Duration;
@@ -67,48 +68,51 @@ public final class TableOperations {
     this.variables = variables;
   }
 
-  VersionManager.ExpiryReport expireVersions(byte[] body) {
+  VersionManager.ExpiryReport expireVersions(byte[] body, @Nullable UserRights rights) {
     Expiry request = RequestDecoder.decodeTableRequest(body, Expiry.class);
     Long millis = request.olderThanMillis();
-    return createManager(request.table())
+    return new VersionManager(openTable(request.table(), rights))
         .expireVersions(
             millis == null ? VersionManager.DEFAULT_EXPIRY_AGE : Duration.ofMillis(millis),
             requireNonNullElse(request.retainLast(), VersionManager.DEFAULT_RETAINED_COUNT),
             isSet(request.isDryRun()));
   }
 
-  GarbageReport collectGarbage(byte[] body) {
+  GarbageReport collectGarbage(byte[] body, @Nullable UserRights rights) {
     Cleanup request = RequestDecoder.decodeTableRequest(body, Cleanup.class);
-    return new GarbageCollector(Table.at(environment, request.table()))
+    return new GarbageCollector(openTable(request.table(), rights))
         .collectExisting(request.jobId(), isSet(request.isDryRun()));
   }
 
-  VersionManager.TagReport changeTag(byte[] body) {
+  VersionManager.TagReport changeTag(byte[] body, @Nullable UserRights rights) {
     Tag request = RequestDecoder.decodeTableRequest(body, Tag.class);
     if (isSet(request.shouldDelete()) && request.version() != null) {
       throw StagewriteException.ofInvalidInput("shouldDelete does not take a version");
     }
-    VersionManager manager = createManager(request.table());
+    VersionManager manager = new VersionManager(openTable(request.table(), rights));
     return isSet(request.shouldDelete())
         ? manager.deleteTag(request.name(), isSet(request.isDryRun()))
         : manager.createTag(request.name(), request.version(), isSet(request.isDryRun()));
   }
 
-  VersionManager.RollbackReport rollBack(byte[] body) {
+  VersionManager.RollbackReport rollBack(byte[] body, @Nullable UserRights rights) {
     Rollback request = RequestDecoder.decodeTableRequest(body, Rollback.class);
-    return createManager(request.table())
+    return new VersionManager(openTable(request.table(), rights))
         .rollBack(request.version(), request.baseVersion(), isSet(request.isDryRun()));
   }
 
   /** The process lets the cluster of {@code accessVariables} read a large table. */
-  JsonNode verifyTable(byte[] body, Map<String, String> accessVariables) {
+  JsonNode verifyTable(
+      byte[] body, @Nullable UserRights rights, Map<String, String> accessVariables) {
     Verification request = RequestDecoder.decodeTableRequest(body, Verification.class);
+    environment.withRights(rights).checkRead(request.table());
     Map<String, String> processVariables = new HashMap<>(variables);
     processVariables.putAll(accessVariables);
     verificationProcesses.acquireUninterruptibly();
     try (CallableProcess process =
         new CallableProcess(VerificationProcess.class, limits, processVariables)) {
-      return process.callHandler(request, JsonNode.class, () -> false);
+      return process.callHandler(
+          new VerificationProcess.Call(request, rights), JsonNode.class, () -> false);
     } catch (CallableProcess.ProcessEndedException e) {
       throw new StagewriteException(
           ErrorCode.FAILURE, "The process that verified the table " + e.getMessage(), e);
@@ -120,8 +124,10 @@ public final class TableOperations {
     }
   }
 
-  private VersionManager createManager(Location table) {
-    return new VersionManager(Table.at(environment, table));
+  private Table openTable(Location table, @Nullable UserRights rights) {
+    Environment limited = environment.withRights(rights);
+    limited.checkWrite(table);
+    return Table.at(limited, table);
   }
 
   static boolean isSet(@Nullable Boolean flag) {

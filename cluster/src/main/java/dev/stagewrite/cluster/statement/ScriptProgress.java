@@ -52,8 +52,8 @@ final class ScriptProgress {
     store = environment.store();
     jobId = script.jobId();
     digest = script.computeDigest();
-    Location warehouse = environment.warehouse();
-    location = warehouse == null ? null : warehouse.resolve("_scripts/" + jobId);
+    Location root = environment.findRecordRoot();
+    location = root == null ? null : root.resolve("_scripts/" + jobId);
     state = new State(digest, 0, true, null, null, null);
     readState();
   }

@@ -93,6 +93,7 @@ async function renderHistory(tables) {
   renderTable("history", versions, message ?? "No versions.", {
     "Version": (version) => `${version.version}${version.isCurrent ? " (current)" : ""}`,
     "Job": (version) => version.jobId,
+    "User": (version) => version.user ?? "",
     "Committed (UTC)": (version) => formatTime(version.timeMillis),
     "Operation": (version) => version.operation,
     "Rows": (version) => version.rowCount && Number(version.rowCount),

@@ -14,6 +14,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.QueryExplanation;
 import dev.stagewrite.planner.QueryJobOpener;
@@ -23,6 +24,7 @@ import dev.stagewrite.query.inspect.InspectionCluster;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,12 +55,13 @@ class CheckJobsTest {
     }
 
     @Override
-    public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
+    public QueryExplanation explainQuery(
+        QueryRequest request, int slotCount, @Nullable UserRights rights) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public JobComparison compareJob(QueryRequest request) {
+    public JobComparison compareJob(QueryRequest request, @Nullable UserRights rights) {
       throw new UnsupportedOperationException();
     }
 

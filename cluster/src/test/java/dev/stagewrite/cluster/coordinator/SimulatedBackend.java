@@ -21,6 +21,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -281,12 +282,13 @@ final class SimulatedBackend implements JobBackend {
   }
 
   @Override
-  public QueryExplanation explainQuery(QueryRequest request, int slotCount) {
+  public QueryExplanation explainQuery(
+      QueryRequest request, int slotCount, @Nullable UserRights rights) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public JobComparison compareJob(QueryRequest request) {
+  public JobComparison compareJob(QueryRequest request, @Nullable UserRights rights) {
     throw new UnsupportedOperationException();
   }
 

@@ -13,6 +13,7 @@ import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.TableOperations;
+import dev.stagewrite.cluster.http.UserDirectory;
 import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.worker.Worker;
@@ -71,6 +72,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final Map<Worker, WorkerServer> workerServers = new HashMap<>();
   private final Map<Coordinator, CoordinatorServer> coordinatorServers = new HashMap<>();
   private CallableProcess.Limits planningLimits;
+  private UserDirectory users = UserDirectory.EMPTY;
   private ServerSettings serverSettings =
       new ServerSettings("127.0.0.1", 0, TOKEN, READ_TOKEN, null, null);
 
@@ -123,6 +125,11 @@ public final class ClusterFixture implements AutoCloseable {
     planningLimits = limits;
   }
 
+  /** Sets the users of the coordinators that start later. */
+  public void setUsers(UserDirectory directory) {
+    users = directory;
+  }
+
   public Coordinator startCoordinator() {
     return startCoordinator("_cluster", (operation, location) -> {});
   }
@@ -156,6 +163,7 @@ public final class ClusterFixture implements AutoCloseable {
                 READ_TOKEN,
                 serverSettings.certificate(),
                 serverSettings.privateKey()),
+            users,
             serverSettings.certificate());
     coordinatorServers.put(coordinator, server);
     resources.push(server);

@@ -1,20 +1,15 @@
 package dev.stagewrite.core.catalog;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -69,20 +64,6 @@ public final class CatalogClient {
   private record Connection(
       RESTClient client, ResourcePaths paths, AuthManager authentication, AuthSession session) {}
 
-  private final CredentialRoutes credentialRoutes;
-  private final Set<Location> tablesWithCredentials = ConcurrentHashMap.newKeySet();
-
-  /** The name under which the credentials of each prefix are refreshed. */
-  private final Map<Location, Location> tableOfPrefix = new ConcurrentHashMap<>();
-
-  /** The directories without credentials for which a table was loaded lately. */
-  private final Set<Location> requestedDirectories =
-      Collections.newSetFromMap(
-          Caffeine.newBuilder()
-              .expireAfterWrite(Duration.ofMinutes(1))
-              .<Location, Boolean>build()
-              .asMap());
-
   /** The tokens that the catalog has issued for the commits to single tables. */
   private final Map<Location, String> tableTokens = new ConcurrentHashMap<>();
 
@@ -101,8 +82,7 @@ public final class CatalogClient {
   /** Shared by successive connections, so that replacing one ends no request. */
   private @Nullable RESTClient httpClient;
 
-  CatalogClient(String name, Map<String, String> properties, CredentialRoutes credentialRoutes) {
-    this.credentialRoutes = credentialRoutes;
+  CatalogClient(String name, Map<String, String> properties) {
     this.name = name;
     this.properties = RESTUtil.merge(DEFAULT_PROPERTIES, properties);
   }
@@ -118,7 +98,7 @@ public final class CatalogClient {
 
   /**
    * Loads a table with all of its snapshots, or returns empty if the catalog has none of that name.
-   * Later requests for its files use the credentials that the catalog vends with it.
+   * A job calls {@link Catalogs#findTable}, which also takes the credentials.
    */
   public Optional<LoadTableResponse> findTable(Location table) {
     Optional<LoadTableResponse> response = requestTable(table);
@@ -128,50 +108,15 @@ public final class CatalogClient {
           "Catalog '%s' requires scan-planning-mode=server for %s; only client is supported",
           name, table);
     }
-    if (response.isEmpty()) {
-      tablesWithCredentials.remove(table);
-    }
+
     response
         .map(found -> found.config().get("token"))
         .ifPresentOrElse(token -> tableTokens.put(table, token), () -> tableTokens.remove(table));
-    response
-        .map(found -> VendedCredentials.findGrants(found, configuration))
-        .orElse(Map.of())
-        .forEach(
-            (prefix, grant) -> {
-              credentialRoutes.putGrant(prefix, grant, () -> findTable(table));
-              if (grant.credentials() != null) {
-                tableOfPrefix.put(prefix, table);
-                tablesWithCredentials.add(table);
-              }
-            });
     return response;
   }
 
-  /** Returns whether the catalog has vended credentials for {@code table} to this process. */
-  public boolean hasCredentials(Location table) {
-    return tablesWithCredentials.contains(table);
-  }
-
-  /**
-   * Loads {@code table} unless this process has credentials for {@code files}. Those of an earlier
-   * table of that name may be for another location, and those of its former name are no longer
-   * refreshed.
-   */
-  public void loadCredentials(Location table, List<Location> files) {
-    if (!hasCredentials(table)
-        || !requestedDirectories.containsAll(listUncoveredDirectories(table, files))) {
-      findTable(table);
-      requestedDirectories.addAll(listUncoveredDirectories(table, files));
-    }
-  }
-
-  private List<Location> listUncoveredDirectories(Location table, List<Location> files) {
-    return files.stream()
-        .map(Location::listAncestors)
-        .filter(prefixes -> prefixes.stream().map(tableOfPrefix::get).noneMatch(table::equals))
-        .flatMap(prefixes -> prefixes.stream().limit(1))
-        .toList();
+  Map<String, String> getConfiguration() {
+    return configuration;
   }
 
   private Optional<LoadTableResponse> requestTable(Location table) {

@@ -2,22 +2,31 @@ package dev.stagewrite.core.catalog;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.storage.CredentialRoutes;
+import dev.stagewrite.core.storage.GrantClients;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ScopedStore;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.util.PropertyUtil;
+import org.jspecify.annotations.Nullable;
 
-/** The configured Iceberg REST catalogs. It connects to each on first use. Thread-safe. */
+/**
+ * The configured Iceberg REST catalogs. It connects to each on first use. What they grant belongs
+ * to the copy that {@link #openScope} returns, and ends with it. Thread-safe.
+ */
 public final class Catalogs {
   /** Names a properties file with a line {@code CATALOG.PROPERTY=VALUE} for each setting. */
   public static final String FILE_VARIABLE = "STAGEWRITE_CATALOGS";
@@ -25,25 +34,40 @@ public final class Catalogs {
   public static final Catalogs NONE = of(Map.of());
 
   private final Supplier<Map<String, String>> configuration;
-  private final CredentialRoutes credentialRoutes = new CredentialRoutes();
-  private final Map<String, CatalogClient> clients = new ConcurrentHashMap<>();
+  private final Map<String, CatalogClient> clients;
+  private final @Nullable GrantClients grantClients;
+  private final @Nullable JobGrants grants;
 
-  private Catalogs(Supplier<Map<String, String>> configuration) {
+  private Catalogs(
+      Supplier<Map<String, String>> configuration,
+      Map<String, CatalogClient> clients,
+      @Nullable GrantClients grantClients,
+      @Nullable JobGrants grants) {
     this.configuration = configuration;
+    this.clients = clients;
+    this.grantClients = grantClients;
+    this.grants = grants;
   }
 
   /**
    * Returns the catalogs of {@code properties}, whose keys have the form {@code CATALOG.PROPERTY}.
+   * The credentials that they vend are not used.
    */
   public static Catalogs of(Map<String, String> properties) {
     Map<String, String> copy = Map.copyOf(properties);
-    return new Catalogs(() -> copy);
+    return new Catalogs(() -> copy, new ConcurrentHashMap<>(), null, null);
   }
 
   /** Returns the catalogs of the file in {@link #FILE_VARIABLE}, which is read on first use. */
   public static Catalogs fromVariables(Map<String, String> variables) {
     String file = variables.getOrDefault(FILE_VARIABLE, "");
-    return file.isEmpty() ? NONE : new Catalogs(() -> readProperties(Path.of(file)));
+    return file.isEmpty()
+        ? NONE
+        : new Catalogs(
+            () -> readProperties(Path.of(file)),
+            new ConcurrentHashMap<>(),
+            new GrantClients(variables),
+            null);
   }
 
   /**
@@ -54,9 +78,67 @@ public final class Catalogs {
     return clients.computeIfAbsent(table.getCatalogPath().get(0), this::createClient);
   }
 
-  /** Returns the credentials that these catalogs have vended for the tables loaded so far. */
-  public CredentialRoutes getCredentialRoutes() {
-    return credentialRoutes;
+  /** Returns whether a job must call {@link #openScope} before it loads a table. */
+  public boolean needsScope() {
+    return grants == null && !equals(NONE);
+  }
+
+  /** Returns a copy for one job or table handle, with the same connections and no grant. */
+  public Catalogs openScope() {
+    return new Catalogs(configuration, clients, grantClients, new JobGrants());
+  }
+
+  /** Returns the grants of this scope, for its store. */
+  public ScopedStore.Grants getGrants() {
+    return requireGrants();
+  }
+
+  /**
+   * Loads a table, or returns empty if its catalog has none of that name. This scope's requests for
+   * its files then use what the catalog has granted.
+   */
+  public Optional<LoadTableResponse> findTable(Location table) {
+    return getTableGrants(table).findTable();
+  }
+
+  /** Loads {@code table} unless this scope has done so. */
+  public void loadGrants(Location table) {
+    getTableGrants(table).loadIfAbsent();
+  }
+
+  /** Returns whether the catalog has vended credentials for {@code table} to this scope. */
+  public boolean hasCredentials(Location table) {
+    return getTableGrants(table).hasCredentials();
+  }
+
+  /** Keeps the credentials of an input from a table that this scope names by {@code location}. */
+  public void addPathTable(Location location) {
+    if (grants != null) {
+      grants.addPathTable(location);
+    }
+  }
+
+  /**
+   * Registers a table whose jobs this scope runs.
+   *
+   * @param stateRoot holds the job states of the table, under its present or a former name
+   * @param encryptedPrefixes below {@code stateRoot}; their uploads get the table's encryption
+   */
+  public void addOutputTable(Location table, Location stateRoot, List<Location> encryptedPrefixes) {
+    TableGrants tableGrants = getTableGrants(table);
+    tableGrants.markAsOutput();
+    requireGrants().addOwner(stateRoot, table);
+    encryptedPrefixes.forEach(prefix -> requireGrants().addEncryptedPrefix(prefix, tableGrants));
+  }
+
+  private TableGrants getTableGrants(Location table) {
+    CatalogClient client = getClient(table);
+    return requireGrants()
+        .getTable(table, name -> new TableGrants(client, name, grantClients, requireGrants()));
+  }
+
+  private JobGrants requireGrants() {
+    return Objects.requireNonNull(grants, "A catalog table needs Environment.openScope()");
   }
 
   private CatalogClient createClient(String name) {
@@ -73,7 +155,7 @@ public final class Catalogs {
           "%s.uri in the file that %s names is invalid: expected an http:// or https:// URL",
           name, FILE_VARIABLE);
     }
-    return new CatalogClient(name, properties, credentialRoutes);
+    return new CatalogClient(name, properties);
   }
 
   private static boolean isHttpUrl(String text) {

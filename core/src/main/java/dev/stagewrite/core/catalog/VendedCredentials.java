@@ -1,9 +1,9 @@
 package dev.stagewrite.core.catalog;
 
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.storage.CredentialRoutes;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.SdkOptions;
+import dev.stagewrite.core.storage.StorageGrant;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -35,10 +35,10 @@ final class VendedCredentials {
    * Returns the grants for the table's directories. Credentials for a wider prefix are used only
    * for those, because they may be restricted to this table.
    */
-  static Map<Location, CredentialRoutes.Grant> findGrants(
+  static Map<Location, StorageGrant> findGrants(
       LoadTableResponse response, Map<String, String> catalogConfiguration) {
     Map<String, String> properties = response.tableMetadata().properties();
-    Map<Location, CredentialRoutes.Grant> grants = new HashMap<>();
+    Map<Location, StorageGrant> grants = new HashMap<>();
     Stream.of(
             response.tableMetadata().location(),
             properties.get(TableProperties.WRITE_DATA_LOCATION),
@@ -51,7 +51,14 @@ final class VendedCredentials {
     return grants;
   }
 
-  private static Optional<CredentialRoutes.Grant> findGrant(
+  /** Returns the table's location, unless it is in a store that this process cannot access. */
+  static Optional<Location> findLocation(LoadTableResponse response) {
+    return Optional.of(response.tableMetadata().location())
+        .filter(location -> location.matches("(?s)(s3[an]?://|file:/|/).*"))
+        .map(Location::parse);
+  }
+
+  private static Optional<StorageGrant> findGrant(
       LoadTableResponse response, Map<String, String> catalogConfiguration, String directory) {
     Map<String, String> settings =
         new HashMap<>(
@@ -69,15 +76,14 @@ final class VendedCredentials {
     if (accessKey == null || secretKey == null) {
       return encryption.isEmpty()
           ? Optional.empty()
-          : Optional.of(
-              new CredentialRoutes.Grant(null, null, null, encryption, Instant.MAX, Instant.MAX));
+          : Optional.of(StorageGrant.ofEncryption(encryption));
     }
     long nowMillis = System.currentTimeMillis();
     long expiryMillis =
         PropertyUtil.propertyAsLong(
             settings, EXPIRY_PROPERTY, nowMillis + DEFAULT_LIFETIME.toMillis());
     return Optional.of(
-        new CredentialRoutes.Grant(
+        new StorageGrant(
             sessionToken == null
                 ? AwsBasicCredentials.create(accessKey, secretKey)
                 : AwsSessionCredentials.create(accessKey, secretKey, sessionToken),

@@ -127,7 +127,7 @@ final class VersionBuilder {
     }
     Map<String, String> summary =
         VersionSummary.summarizeVersion(
-            job.getPlan().mode(),
+            job.getPlan(),
             result,
             parent,
             manifests,

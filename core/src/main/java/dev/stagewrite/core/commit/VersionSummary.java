@@ -1,11 +1,13 @@
 package dev.stagewrite.core.commit;
 
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
@@ -27,13 +29,16 @@ final class VersionSummary {
 
   /** {@code deletedSizeBytes} is the size of the data files that the version removes. */
   static Map<String, String> summarizeVersion(
-      WriteMode mode,
+      JobPlan plan,
       CommitResult result,
       @Nullable Snapshot parent,
       List<ManifestDescriptor> manifests,
       RowBalance balance,
       long deletedSizeBytes) {
+    WriteMode mode = plan.mode();
     VersionSummary summary = new VersionSummary(mode, result, parent);
+    Optional.ofNullable(plan.rights())
+        .ifPresent(rights -> summary.properties.put(TableHead.USER_PROPERTY, rights.name()));
     summary.putOperation(result);
     long removedSizeBytes = deletedSizeBytes + sumSizeBytes(balance.deletes().droppedFiles());
     if (parent != null && mode != WriteMode.APPEND) {

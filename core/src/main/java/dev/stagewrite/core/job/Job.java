@@ -10,6 +10,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
@@ -86,16 +87,21 @@ public final class Job {
     return load(table, jobId, new JobStateMachine(table, jobId).readState().state());
   }
 
-  /** Loads the plan that {@code state} names. */
+  /**
+   * Loads the plan that {@code state} names. The job's table has the rights of the user who opened
+   * it, unless {@code table} is limited to a user already.
+   */
   public static Job load(Table table, String jobId, JobState state) {
     Location location = getHeaderLocation(table.getLayout().getPlanPrefix(jobId, state.planId()));
     byte[] content = readChecked(table, location, state.planHash());
-    return new Job(
-        table,
-        jobId,
-        state,
-        JobPlan.FORMAT.decodeRecord(content, location),
-        RecordFormat.parseVersion(content));
+    JobPlan plan = JobPlan.FORMAT.decodeRecord(content, location);
+    UserRights rights = plan.rights();
+    // The table may have been copied to this location with its plans.
+    Table limitedTable =
+        rights == null || table.getEnvironment().getRights() != null
+            ? table
+            : table.withRights(rights.addWritePrefix(table.getLocation()));
+    return new Job(limitedTable, jobId, state, plan, RecordFormat.parseVersion(content));
   }
 
   /**

@@ -3,6 +3,8 @@ package dev.stagewrite.core.job;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.UserAccessException;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -231,6 +233,9 @@ public final class JobOpener {
               ? " and is " + state.status()
               : ": " + DefinitionComparator.describeDifferences(job.getPlan().options(), options));
     }
+    if (job != null) {
+      checkRights(job);
+    }
     if (table.isInCatalog() && state.result() != null) {
       checkAncestryKnown(state.result());
     }
@@ -241,6 +246,21 @@ public final class JobOpener {
       job.checkPlanVersion();
     }
     return new OpenedJob(state, job, false);
+  }
+
+  /** A job runs with the rights in its plan, so a user resumes only a plan within their own. */
+  private void checkRights(Job job) {
+    UserRights rights = table.getEnvironment().getRights();
+    UserRights planned = job.getPlan().rights();
+    if (rights != null && (planned == null || !rights.includes(planned))) {
+      throw new UserAccessException(
+          "User '%s' may not resume job '%s', which %s opened with other rights. %s"
+              .formatted(
+                  rights.name(),
+                  job.getId(),
+                  planned == null ? "an administrator" : "user '" + planned.name() + "'",
+                  Job.RESTART_ADVICE));
+    }
   }
 
   /** A repeated id must not succeed for rows that another engine may have rolled back (rule 23). */

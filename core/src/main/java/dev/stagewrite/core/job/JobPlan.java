@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param stages in topological order, with consecutive reserved index ranges from 0
  * @param rangeSize the number of consecutive batches that share a range record
  * @param chunkHashes the SHA-256 digest of each chunk of the batch inputs of all stages
+ * @param rights those of the named user who opened the job, which limit all of its requests
  */
 public record JobPlan(
     Map<String, String> options,
@@ -35,7 +37,8 @@ public record JobPlan(
     int rangeSize,
     int chunkSize,
     List<String> chunkHashes,
-    JsonNode producer) {
+    JsonNode producer,
+    @Nullable UserRights rights) {
   public static final RecordFormat<JobPlan> FORMAT =
       RecordFormat.of("plan", JobPlan.class).withVersion1Upgrade(JobPlan::upgradeVersion1);
 

@@ -118,7 +118,8 @@ record PlanWriter(Table table, int rangeSize) {
             rangeSize,
             CHUNK_SIZE,
             chunkHashes,
-            definition.producer());
+            definition.producer(),
+            table.getEnvironment().getRights());
     byte[] header = JobPlan.FORMAT.encodeRecord(plan);
     lastFiles.put(Job.getHeaderLocation(prefix), Payload.of(header));
     parallelism.forEach(

@@ -2,7 +2,11 @@ package dev.stagewrite.core.storage;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +99,29 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
     return descendant.uri.startsWith(prefix)
         ? Optional.of(descendant.uri.substring(prefix.length()))
         : Optional.empty();
+  }
+
+  /** Returns whether {@code other} is this location or lies below it. */
+  public boolean contains(Location other) {
+    return equals(other) || relativize(other).isPresent();
+  }
+
+  /** Resolves the symbolic links in the part of a local path that exists. */
+  public Location resolveLinks() {
+    if (!isLocal()) {
+      return this;
+    }
+    Path path = toPath();
+    for (Path ancestor = path; ancestor != null; ancestor = ancestor.getParent()) {
+      try {
+        return of(ancestor.toRealPath().resolve(ancestor.relativize(path)));
+      } catch (IOException e) {
+        if (!(e instanceof NoSuchFileException) && !Files.isRegularFile(ancestor.getParent())) {
+          throw new StagewriteException(ErrorCode.FAILURE, "Cannot resolve " + this + ": " + e, e);
+        }
+      }
+    }
+    return this;
   }
 
   public boolean isLocal() {

@@ -130,6 +130,12 @@ public interface ObjectStore {
     return true;
   }
 
+  /**
+   * Refuses {@code location} if the user of this store may not read it. A cache that users share
+   * calls it before it answers.
+   */
+  default void checkReadable(Location location) {}
+
   /** Passes every page of a listing to {@code consumer}. */
   default void forEachPage(Location prefix, Depth depth, Consumer<ListPage> consumer) {
     String token = null;

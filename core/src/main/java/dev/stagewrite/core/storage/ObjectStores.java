@@ -5,6 +5,7 @@ import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +24,17 @@ public final class ObjectStores {
    * Returns a store for local and S3 locations, with retries, configured by environment variables.
    */
   public static ObjectStore fromVariables(Map<String, String> variables) {
-    return fromVariables(variables, new CredentialRoutes());
+    return restrictStore(variables, createUnrestrictedStore(variables));
   }
 
-  /** As above, with other credentials for the prefixes of {@code routes}. */
-  public static ObjectStore fromVariables(Map<String, String> variables, CredentialRoutes routes) {
+  static ObjectStore restrictStore(Map<String, String> variables, ObjectStore store) {
     List<String> entries = splitEntries(variables, ALLOWED_LOCATIONS_VARIABLE);
     if (entries.isEmpty() && variables.containsKey(ALLOWED_LOCATIONS_VARIABLE)) {
       throw StagewriteException.ofInvalidInput(
           "%s is set but names no location. To allow every location, set it to 's3://,/'",
           ALLOWED_LOCATIONS_VARIABLE);
     }
-    ObjectStore store = createUnrestrictedStore(variables, routes);
+
     return entries.isEmpty()
         ? store
         : new RestrictedObjectStore(
@@ -56,11 +56,10 @@ public final class ObjectStores {
 
   /** As {@link #fromVariables}, for a node's own locations: it ignores the allowed locations. */
   public static ObjectStore createUnrestrictedStore(Map<String, String> variables) {
-    return createUnrestrictedStore(variables, new CredentialRoutes());
+    return createStore(variables, () -> S3Settings.fromVariables(variables));
   }
 
-  private static ObjectStore createUnrestrictedStore(
-      Map<String, String> variables, CredentialRoutes routes) {
+  static ObjectStore createStore(Map<String, String> variables, Supplier<S3Settings> settings) {
     ObjectStore localStore = new LocalObjectStore();
     return new InterceptingObjectStore() {
       private volatile @Nullable ObjectStore s3Store;
@@ -75,35 +74,20 @@ public final class ObjectStores {
         if (location.isLocal()) {
           return request.apply(localStore);
         }
-        CredentialRoutes.Route route = routes.findRoute(location);
-        ObjectStore store = route == null ? s3Store : route.getStore(variables);
-        if (store != null) {
-          return request.apply(store);
-        }
-        try {
-          return request.apply(createDefaultStore());
-        } catch (RuntimeException e) {
-          if (route != null) {
-            // The table may return to its name or location.
-            route.enableRefresh();
-          }
-          throw e;
-        }
+        ObjectStore store = s3Store;
+        return request.apply(store == null ? createDefaultStore() : store);
       }
 
       @Override
       public boolean isBalancedLocation(Location location, long ordinal) {
         ObjectStore store = s3Store;
-        return store == null
-            || location.isLocal()
-            || routes.findRoute(location) != null
-            || store.isBalancedLocation(location, ordinal);
+        return store == null || location.isLocal() || store.isBalancedLocation(location, ordinal);
       }
 
       // Created on first use, so that a local job needs no S3 settings.
       private synchronized ObjectStore createDefaultStore() {
         if (s3Store == null) {
-          s3Store = createS3Store(variables, S3Settings.fromVariables(variables));
+          s3Store = createS3Store(variables, settings.get());
         }
         return s3Store;
       }

@@ -1,11 +1,5 @@
 package dev.stagewrite.core.storage;
 
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -25,8 +19,7 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
       ObjectStore delegate, List<Location> allowedLocations, boolean allowsAllBuckets) {
     this.allowsAllBuckets = allowsAllBuckets;
     this.delegate = delegate;
-    this.allowedLocations =
-        allowedLocations.stream().map(RestrictedObjectStore::resolveLinks).toList();
+    this.allowedLocations = allowedLocations.stream().map(Location::resolveLinks).toList();
   }
 
   @Override
@@ -51,31 +44,10 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
     if (allowsAllBuckets && !location.isLocal()) {
       return;
     }
-    Location target = resolveLinks(location);
+    Location target = location.resolveLinks();
     if (PARENT_SEGMENT.matcher(location.uri()).find()
-        || allowedLocations.stream()
-            .noneMatch(
-                allowed -> allowed.equals(target) || allowed.relativize(target).isPresent())) {
+        || allowedLocations.stream().noneMatch(allowed -> allowed.contains(target))) {
       throw new LocationNotAllowedException(location, allowedLocations, allowsAllBuckets);
     }
-  }
-
-  /** Resolves the symbolic links in the part of a local path that exists. */
-  private static Location resolveLinks(Location location) {
-    if (!location.isLocal()) {
-      return location;
-    }
-    Path path = location.toPath();
-    for (Path ancestor = path; ancestor != null; ancestor = ancestor.getParent()) {
-      try {
-        return Location.of(ancestor.toRealPath().resolve(ancestor.relativize(path)));
-      } catch (IOException e) {
-        if (!(e instanceof NoSuchFileException) && !Files.isRegularFile(ancestor.getParent())) {
-          throw new StagewriteException(
-              ErrorCode.FAILURE, "Cannot resolve " + location + ": " + e, e);
-        }
-      }
-    }
-    return location;
   }
 }

@@ -59,10 +59,25 @@ public final class CatalogPointer implements VersionPointer {
       throw StagewriteException.ofInvalidInput("Table %s has the name . or .. in its path", name);
     }
     // A renamed table and its successor can share a location, and then must not share a prefix.
-    return new TableLayout(
-        stateLocation.resolve(formatStatePath(name)),
-        directory ->
-            loadIdentity().location().resolve(directory + "/stagewrite-" + loadIdentity().uuid()));
+    TableLayout layout =
+        new TableLayout(
+            stateLocation.resolve(formatStatePath(name)),
+            directory ->
+                loadIdentity()
+                    .location()
+                    .resolve(directory + "/stagewrite-" + loadIdentity().uuid()));
+    // States hold no rows, and an abort must not depend on the catalog's key.
+    environment
+        .catalogs()
+        .addOutputTable(
+            name, layout.root(), List.of(layout.getJobsPrefix(), layout.getExchangePrefix()));
+    return layout;
+  }
+
+  /** Makes this new pointer stay with the table that {@code other} has loaded. */
+  void copyIdentity(CatalogPointer other) {
+    identity.set(other.identity.get());
+    knownHead = other.knownHead;
   }
 
   private Location getStateLocation() {
@@ -89,10 +104,17 @@ public final class CatalogPointer implements VersionPointer {
 
   /** Returns the keys of the states under each other name that the table has had. */
   public List<TableLayout> listOtherLayouts(TableHead head) {
-    return listStatePaths(head).stream()
-        .filter(path -> !path.equals(formatStatePath(name)))
-        .map(path -> new TableLayout(getStateLocation().resolve(path)))
-        .toList();
+    List<TableLayout> layouts =
+        listStatePaths(head).stream()
+            .filter(path -> !path.equals(formatStatePath(name)))
+            .map(path -> new TableLayout(getStateLocation().resolve(path)))
+            .toList();
+    for (TableLayout layout : layouts) {
+      // The plans and exchange data below a former name may be those of another table by now.
+      Stream.of(layout.getStatesPrefix(), layout.getExpiredStatesPrefix())
+          .forEach(prefix -> environment.catalogs().addOutputTable(name, prefix, List.of()));
+    }
+    return layouts;
   }
 
   /** Returns the paths below the state location that can hold the states of the table's jobs. */
@@ -126,6 +148,7 @@ public final class CatalogPointer implements VersionPointer {
    * returns its UUID.
    */
   public String prepareTable(Optional<TableHead> head, PartitionSpec spec, int formatVersion) {
+    environment.checkWrite(name);
     if (head.isEmpty()) {
       client.createTable(name, spec, Map.of("format-version", String.valueOf(formatVersion)));
     }
@@ -142,7 +165,7 @@ public final class CatalogPointer implements VersionPointer {
   @Override
   public Optional<TableHead> readHead(boolean isWriter) {
     Optional<TableMetadata> metadata =
-        client.findTable(name).map(response -> response.tableMetadata());
+        environment.findCatalogTable(name).map(response -> response.tableMetadata());
     metadata.ifPresent(
         found ->
             identity.compareAndSet(

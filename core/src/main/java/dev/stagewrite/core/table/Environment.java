@@ -7,12 +7,17 @@ import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.ObjectStores;
+import dev.stagewrite.core.storage.ScopedStore;
+import dev.stagewrite.core.storage.UserRights;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +69,7 @@ public record Environment(
   public static Environment fromVariables(Map<String, String> variables) {
     Catalogs catalogs = Catalogs.fromVariables(variables);
     String warehouse = variables.getOrDefault(WAREHOUSE_VARIABLE, "");
-    return of(ObjectStores.fromVariables(variables, catalogs.getCredentialRoutes()))
+    return of(ObjectStores.fromVariables(variables))
         .withCatalogs(catalogs)
         .withWarehouse(warehouse.isEmpty() ? null : Location.parse(warehouse))
         .withPlainPrefixes(
@@ -83,8 +88,58 @@ public record Environment(
         Parallelism.ofThreads(REQUEST_CONCURRENCY));
   }
 
-  /** Returns a copy with another store. */
+  /**
+   * Returns the environment of one job or table handle, which alone has the credentials that
+   * catalogs vend to it. Returns this environment if it is one already.
+   */
+  public Environment openScope() {
+    if (!catalogs.needsScope()) {
+      return this;
+    }
+    Catalogs scoped = catalogs.openScope();
+    return withCatalogs(scoped).replaceStore(ScopedStore.of(store).withGrants(scoped.getGrants()));
+  }
+
+  /** Returns the rights to which the store is limited; null for an administrator. */
+  public @Nullable UserRights getRights() {
+    return ScopedStore.of(store).getRights();
+  }
+
+  /** Returns a copy whose store is limited to {@code rights}, or to none if they are null. */
+  public Environment withRights(@Nullable UserRights rights) {
+    return Objects.equals(rights, getRights())
+        ? this
+        : replaceStore(ScopedStore.of(store).withRights(rights));
+  }
+
+  /** Refuses an object, a prefix or a table that the user may not read. */
+  public void checkRead(Location location) {
+    store.checkReadable(location);
+  }
+
+  /** Refuses a table that the user may not write. */
+  public void checkWrite(Location table) {
+    Optional.ofNullable(getRights()).ifPresent(rights -> rights.checkWrite(table));
+  }
+
+  /** Refuses a catalog table that the user may not read, and loads any other in this scope. */
+  public Optional<LoadTableResponse> findCatalogTable(Location table) {
+    checkRead(table);
+    return catalogs.findTable(table);
+  }
+
+  /** Returns the parent of query results and script records; null if there is no warehouse. */
+  public @Nullable Location findRecordRoot() {
+    UserRights rights = getRights();
+    return rights == null ? warehouse : rights.home();
+  }
+
+  /** Returns a copy with another store. It keeps the rights and the grants. */
   public Environment withStore(ObjectStore newStore) {
+    return replaceStore(store instanceof ScopedStore scoped ? scoped.withBase(newStore) : newStore);
+  }
+
+  private Environment replaceStore(ObjectStore newStore) {
     return new Environment(
         newStore,
         clock,

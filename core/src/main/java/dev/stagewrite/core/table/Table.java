@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.StoredObject;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.List;
 import java.util.Optional;
@@ -53,11 +54,27 @@ public final class Table {
         pointer instanceof CatalogPointer catalog
             ? catalog.createLayout()
             : new TableLayout(location);
+    if (!location.isCatalogTable()) {
+      environment.catalogs().addPathTable(location);
+    }
   }
 
-  /** Returns a handle for a table, which need not exist yet. It sends no request. */
+  /**
+   * Returns a handle for a table, which need not exist yet. It sends no request. The credentials
+   * that a catalog vends belong to the handle, unless {@code environment} is that of a job.
+   */
   public static Table at(Environment environment, Location location) {
-    return new Table(environment, location, false, false);
+    return new Table(environment.openScope(), location, false, false);
+  }
+
+  /** Returns a handle whose store is limited to {@code rights}. */
+  public Table withRights(UserRights rights) {
+    Table limited = new Table(environment.withRights(rights), location, ignoresDropMarker, isMoved);
+    if (pointer instanceof CatalogPointer catalog
+        && limited.pointer instanceof CatalogPointer copy) {
+      copy.copyIdentity(catalog);
+    }
+    return limited;
   }
 
   /** Returns a handle that does not refuse a table that is being dropped. Only a drop uses it. */

@@ -34,6 +34,9 @@ public record TableHead(
   /** The snapshot summary property that names the job. */
   public static final String JOB_ID_PROPERTY = "stagewrite.job-id";
 
+  /** The summary property with the named user whose job committed a snapshot. */
+  public static final String USER_PROPERTY = "stagewrite.user";
+
   /** The snapshot summary property that names the job's mode. */
   public static final String MODE_PROPERTY = "stagewrite.mode";
 

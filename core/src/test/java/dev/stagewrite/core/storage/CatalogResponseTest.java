@@ -2,7 +2,6 @@ package dev.stagewrite.core.storage;
 
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
@@ -11,12 +10,15 @@ import com.sun.net.httpserver.HttpServer;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.CatalogClient;
 import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.testing.TestTable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,9 +29,9 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** The access rules that a catalog can return with a table. */
 class CatalogResponseTest {
@@ -92,64 +94,26 @@ class CatalogResponseTest {
   }
 
   @Test
-  void renewsCredentialsWithLatestRefresher() {
-    CredentialRoutes routes = new CredentialRoutes();
-    CredentialRoutes.Grant expired =
-        new CredentialRoutes.Grant(
-            AwsBasicCredentials.create("key", "secret"),
-            "http://127.0.0.1:" + server.getAddress().getPort(),
-            "us-east-1",
-            Map.of(),
-            Instant.EPOCH,
-            Instant.MAX);
-    List<String> loadedNames = new ArrayList<>();
-    List.of("old", "new")
-        .forEach(name -> routes.putGrant(TestTable.LOCATION, expired, () -> loadedNames.add(name)));
+  void eachScopeLoadsItsTableOnce() {
+    for (Catalogs scope : List.of(catalogs.openScope(), catalogs.openScope())) {
+      scope.loadGrants(TABLE);
+      scope.loadGrants(TABLE);
+    }
 
-    requireNonNull(routes.findRoute(TestTable.LOCATION)).getStore(Map.of());
-
-    assertThat(loadedNames).containsExactly("new");
-  }
-
-  @Test
-  void loadsTableAgainWhoseCredentialsCameWithAnotherName() {
-    otherFields = ",\"config\":{\"s3.access-key-id\":\"key\",\"s3.secret-access-key\":\"secret\"}";
-    List<Location> files = List.of(TestTable.LOCATION.resolve("data/0.parquet"));
-    client.loadCredentials(TABLE, files);
-    client.findTable(Location.parse("iceberg://lake/billing/former"));
-    requestPaths.clear();
-
-    client.loadCredentials(TABLE, files);
-    client.loadCredentials(TABLE, files);
-
-    assertThat(requestPaths).containsExactly("/v1/namespaces/billing/tables/invoices");
+    assertThat(requestPaths).filteredOn(path -> path.endsWith("/invoices")).hasSize(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", ",\"s3.access-key-id\":\"key\",\"s3.secret-access-key\":\"secret\""})
-  void uploadsWithEncryptionOfCatalogOrTable(String vendedCredentials) {
-    ObjectStore store =
-        ObjectStores.fromVariables(
-            Map.of(
-                "AWS_ENDPOINT_URL_S3",
-                "http://127.0.0.1:" + server.getAddress().getPort(),
-                "AWS_REGION",
-                "us-east-1",
-                "AWS_ACCESS_KEY_ID",
-                "own",
-                "AWS_SECRET_ACCESS_KEY",
-                "own",
-                "STAGEWRITE_S3_KMS_KEY_ID",
-                "own-key"),
-            catalogs.getCredentialRoutes());
+  void uploadsWithEncryptionOfCatalogOrTable(String vendedCredentials, @TempDir Path directory)
+      throws IOException {
+    Environment environment = createEnvironment(directory);
     defaults = "{\"s3.sse.type\":\"kms\",\"s3.sse.key\":\"catalog-key\"}";
-
     for (String setting :
         List.of("\"other\":\"\"", "\"s3.sse.key\":\"table-key\"", "\"s3.sse.type\":\"s3\"")) {
       otherFields = ",\"config\":{" + setting + vendedCredentials + "}";
-      client.findTable(TABLE);
-      store.putObject(
-          TestTable.LOCATION.resolve("file"), Payload.of(new byte[1]), WriteCondition.NONE);
+      Table table = Table.at(environment, TABLE);
+      table.writeFile(table.getLayout().getDataPrefix().resolve("file"), new byte[1]);
     }
 
     assertThat(uploadEncryptions)
@@ -157,10 +121,50 @@ class CatalogResponseTest {
   }
 
   @Test
+  void encryptsRecordsAndExchangeDataWithKeyOfTable(@TempDir Path directory) throws IOException {
+    Environment environment = createEnvironment(directory);
+    otherFields = ",\"config\":{\"s3.sse.type\":\"kms\",\"s3.sse.key\":\"table-key\"}";
+    TableLayout layout = Table.at(environment, TABLE).getLayout();
+    for (Location file :
+        List.of(
+            layout.getProfile("job"),
+            layout.getExchangePrefix().resolve("job/0"),
+            layout.getJobState("job"))) {
+      Table.at(environment, TABLE).writeFile(file, new byte[1]);
+    }
+
+    assertThat(uploadEncryptions)
+        .containsExactly("aws:kms table-key", "aws:kms table-key", "aws:kms own-key");
+  }
+
+  private Environment createEnvironment(Path directory) throws IOException {
+    String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+    Path file =
+        Files.writeString(
+            directory.resolve("catalogs.properties"),
+            "lake.state-location=s3://warehouse/_state\nlake.uri=" + endpoint);
+    return Environment.fromVariables(
+        Map.of(
+            Catalogs.FILE_VARIABLE,
+            file.toString(),
+            "AWS_ENDPOINT_URL_S3",
+            endpoint,
+            "AWS_REGION",
+            "us-east-1",
+            "AWS_ACCESS_KEY_ID",
+            "own",
+            "AWS_SECRET_ACCESS_KEY",
+            "own",
+            "STAGEWRITE_S3_KMS_KEY_ID",
+            "own-key"));
+  }
+
+  @Test
   void refusesEncryptionWithCustomerKey() {
     otherFields = ",\"config\":{\"s3.sse.type\":\"custom\"}";
 
-    assertFailure(() -> client.findTable(TABLE), ErrorCode.INVALID_INPUT, "s3.sse.type=custom");
+    assertFailure(
+        () -> catalogs.openScope().findTable(TABLE), ErrorCode.INVALID_INPUT, "s3.sse.type=custom");
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {

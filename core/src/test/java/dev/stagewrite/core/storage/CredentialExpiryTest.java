@@ -8,10 +8,13 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Instant;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,21 +25,27 @@ import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
-/** Vended credentials that the catalog does not renew. One server is the catalog and the store. */
+/** The scope and the renewal of vended credentials. One server is the catalog and the store. */
 class CredentialExpiryTest {
   private static final Location TABLE = Location.parse("iceberg://lake/billing/invoices");
   private static final Location FILE = Location.parse("s3://warehouse/invoices/data/0.parquet");
+
+  private static final String DATA_PATH = "s3://warehouse/payroll";
+
+  /** Exceeds the minimum delay between two requests for credentials. */
+  private static final long REFRESH_DELAY_MILLIS = 1100;
 
   private final List<String> accessKeyIds = new CopyOnWriteArrayList<>();
   private final AtomicInteger loadCount = new AtomicInteger();
   private volatile String tableLocation = "s3://warehouse/invoices";
   private volatile boolean isDropped;
-  private volatile boolean isOwnKeyRefused;
   private volatile long expiryMillis;
+  @TempDir private Path directory;
+  private Environment environment;
   private HttpServer server;
 
   @BeforeEach
@@ -45,6 +54,23 @@ class CredentialExpiryTest {
     server.createContext("/v1/", this::handleCatalogRequest);
     server.createContext("/", this::handleStoreRequest);
     server.start();
+    Path file =
+        Files.writeString(
+            directory.resolve("catalogs.properties"),
+            "lake.state-location=s3://warehouse/_state\nlake.uri=" + getEndpoint());
+    environment =
+        Environment.fromVariables(
+            Map.of(
+                Catalogs.FILE_VARIABLE,
+                file.toString(),
+                "AWS_ENDPOINT_URL",
+                getEndpoint(),
+                "AWS_REGION",
+                "us-east-1",
+                "AWS_ACCESS_KEY_ID",
+                "own",
+                "AWS_SECRET_ACCESS_KEY",
+                "secret"));
   }
 
   @AfterEach
@@ -52,80 +78,92 @@ class CredentialExpiryTest {
     server.stop(0);
   }
 
+  @Test
+  void credentialsBelongToHandleThatLoadedTable() {
+    Table table = loadTable();
+
+    table.getStore().headObject(FILE);
+    environment.store().headObject(FILE);
+    environment.openScope().store().headObject(FILE);
+
+    assertThat(accessKeyIds).containsExactly("vended", "own", "own");
+  }
+
+  @Test
+  void jobUsesOwnKeyForTableThatItAlsoNamesByPath() {
+    Table output = Table.at(environment, Location.parse(tableLocation));
+    output.getEnvironment().findCatalogTable(TABLE);
+
+    output.getStore().headObject(FILE);
+
+    assertThat(accessKeyIds).containsExactly("own");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void usesOwnKeyAtFormerLocation(boolean dropsTable) throws InterruptedException {
-    ObjectStore store = createStoreWithDueRefresh(getEndpoint());
+  void expiredCredentialsAreAnOutageUntilTableReturns(boolean dropsTable)
+      throws InterruptedException {
+    ObjectStore store = loadTable().getStore();
     isDropped = dropsTable;
     tableLocation = "s3://warehouse/moved";
+    Thread.sleep(REFRESH_DELAY_MILLIS);
 
-    store.headObject(FILE);
-    store.headObject(FILE);
-
-    assertThat(accessKeyIds).containsOnly("own");
-    assertThat(loadCount).hasValue(2);
-  }
-
-  @Test
-  void loadsTableAgainAfterRefusalOfOwnKey() throws InterruptedException {
-    ObjectStore store = createStoreWithDueRefresh(getEndpoint());
-    isOwnKeyRefused = true;
-    isDropped = true;
-    assertFailure(() -> store.headObject(FILE), ErrorCode.FAILURE, "403");
-
+    assertFailure(() -> store.headObject(FILE), ErrorCode.STORE_UNAVAILABLE, "have expired");
     isDropped = false;
+    tableLocation = "s3://warehouse/invoices";
+    Thread.sleep(REFRESH_DELAY_MILLIS);
     store.headObject(FILE);
 
-    assertThat(accessKeyIds).startsWith("own").endsWith("vended");
+    assertThat(accessKeyIds).containsExactly("vended");
   }
 
   @Test
-  void keepsVendedKeyUntilExpiry() {
-    CredentialRoutes routes = new CredentialRoutes();
-    routes.putGrant(
-        Location.parse(tableLocation),
-        new CredentialRoutes.Grant(
-            AwsBasicCredentials.create("vended", "secret"),
-            null,
-            null,
-            Map.of(),
-            Instant.EPOCH,
-            Instant.MAX),
-        () -> {});
-
-    createStore(getEndpoint(), routes).headObject(FILE);
-
-    assertThat(accessKeyIds).containsOnly("vended");
-  }
-
-  @Test
-  void keepsVendedKeyOfAnotherEndpoint() throws InterruptedException {
-    ObjectStore store = createStoreWithDueRefresh(getEndpoint() + "/other");
+  void keepsVendedKeyUntilExpiry() throws InterruptedException {
+    expiryMillis = Long.MAX_VALUE / 2;
+    ObjectStore store = loadTable().getStore();
     isDropped = true;
 
     store.headObject(FILE);
 
-    assertThat(accessKeyIds).containsOnly("vended");
+    assertThat(accessKeyIds).containsExactly("vended");
   }
 
-  private ObjectStore createStoreWithDueRefresh(String ownEndpoint) throws InterruptedException {
-    Catalogs catalogs = Catalogs.of(Map.of("lake.uri", getEndpoint()));
-    catalogs.getClient(TABLE).findTable(TABLE);
-    // Exceeds the minimum refresh delay.
-    Thread.sleep(1100);
-    return createStore(ownEndpoint, catalogs.getCredentialRoutes());
+  @Test
+  void rightToCatalogTableCoversOnlyItsLocation() {
+    Environment reader =
+        environment
+            .withRights(
+                new UserRights(
+                    "reader",
+                    List.of(new Location("iceberg://lake/billing")),
+                    List.of(),
+                    Location.parse("s3://warehouse/_users/reader"),
+                    List.of()))
+            .openScope();
+    ObjectStore store = reader.store();
+    assertFailure(() -> store.headObject(FILE), ErrorCode.INVALID_INPUT, "may not read");
+
+    reader.findCatalogTable(TABLE);
+    store.headObject(FILE);
+
+    assertThat(accessKeyIds).containsExactly("vended");
+    assertFailure(
+        () -> store.deleteObjects(List.of(FILE)), ErrorCode.INVALID_INPUT, "may not write");
+    assertFailure(
+        () -> store.headObject(Location.parse(DATA_PATH + "/0.parquet")),
+        ErrorCode.INVALID_INPUT,
+        "may not read");
+    assertFailure(
+        () -> reader.findCatalogTable(Location.parse("iceberg://lake/payroll/salaries")),
+        ErrorCode.INVALID_INPUT,
+        "may not read");
+    assertThat(loadCount).hasValue(1);
   }
 
-  private static ObjectStore createStore(String ownEndpoint, CredentialRoutes routes) {
-    return ObjectStores.fromVariables(
-        Map.of(
-            "AWS_ENDPOINT_URL",
-            ownEndpoint,
-            "AWS_ACCESS_KEY_ID",
-            "own",
-            "AWS_SECRET_ACCESS_KEY",
-            "secret"),
-        routes);
+  private Table loadTable() {
+    Table table = Table.at(environment, TABLE);
+    table.loadHead();
+    return table;
   }
 
   private String getEndpoint() {
@@ -144,7 +182,10 @@ class CredentialExpiryTest {
     }
     TableMetadata metadata =
         TableMetadata.newTableMetadata(
-            TestTable.SCHEMA, PartitionSpec.unpartitioned(), tableLocation, Map.of());
+            TestTable.SCHEMA,
+            PartitionSpec.unpartitioned(),
+            tableLocation,
+            Map.of("write.data.path", DATA_PATH));
     sendResponse(
         exchange,
         200,
@@ -160,11 +201,7 @@ class CredentialExpiryTest {
         String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"))
             .contains("Credential=own/");
     accessKeyIds.add(isOwnKey ? "own" : "vended");
-    boolean isRefused = isOwnKey && isOwnKeyRefused;
-    sendResponse(
-        exchange,
-        isRefused ? 403 : 404,
-        "<Error><Code>%s</Code></Error>".formatted(isRefused ? "AccessDenied" : "NoSuchKey"));
+    sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
   }
 
   private static void sendResponse(HttpExchange exchange, int status, String text)

@@ -63,7 +63,7 @@ public final class InputFetcher {
       Function<String, Location> attachments,
       Runnable checkCancellation) {
     this.checkCancellation = checkCancellation;
-    this.environment = environment;
+    this.environment = environment.openScope();
     this.scratchRoot = scratchRoot;
     this.attachments = attachments;
   }
@@ -123,10 +123,7 @@ public final class InputFetcher {
       boolean defersTextValidation) {
     Location table = input.credentialSource();
     if (table != null) {
-      environment
-          .catalogs()
-          .getClient(table)
-          .loadCredentials(table, input.files().stream().map(InputFile::location).toList());
+      environment.catalogs().loadGrants(table);
     }
     // A broadcast outlives the batch that fetched it, and may be fetched again.
     FetchedInput fetched = new FetchedInput(withCancellationCheck(() -> {}), input, columnNames);

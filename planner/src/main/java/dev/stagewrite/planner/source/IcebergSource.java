@@ -272,7 +272,8 @@ public final class IcebergSource implements InputSource {
             findNestedPartitionIds(specs.values()),
             deletes == null ? Map.of() : deletes.getEqualitySchemas()),
         location.isCatalogTable()
-                && environment.catalogs().getClient(location).hasCredentials(location)
+                && (environment.getRights() != null
+                    || environment.catalogs().hasCredentials(location))
             ? location
             : null);
   }

@@ -53,7 +53,7 @@ public final class InputLocator {
 
   /** The staleness bound of listings counts from this call. */
   public InputLocator(Environment environment) {
-    this.environment = environment;
+    this.environment = environment.openScope();
     this.startNanos = System.nanoTime();
     this.startedInputs = new ConcurrentHashMap<>();
     this.selectMetadata = UnaryOperator.identity();
@@ -177,9 +177,7 @@ public final class InputLocator {
   private TableMetadata loadCatalogTable(String name, Location location) {
     TableMetadata metadata =
         environment
-            .catalogs()
-            .getClient(location)
-            .findTable(location)
+            .findCatalogTable(location)
             .orElseThrow(
                 () ->
                     StagewriteException.ofInvalidInput(

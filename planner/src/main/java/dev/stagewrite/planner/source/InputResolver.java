@@ -34,12 +34,11 @@ public final class InputResolver {
    * counts.
    */
   public InputResolver(Environment environment, Engine engine) {
-    this(
-        environment,
-        new InputLocator(environment),
-        engine,
-        TextSettings.DEFAULT,
-        ReadOptions.DEFAULT);
+    this(engine, environment.openScope());
+  }
+
+  private InputResolver(Engine engine, Environment scoped) {
+    this(scoped, new InputLocator(scoped), engine, TextSettings.DEFAULT, ReadOptions.DEFAULT);
   }
 
   /** Takes a locator from the time of the submit, and the options of text and Parquet inputs. */

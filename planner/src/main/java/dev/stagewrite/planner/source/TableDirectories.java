@@ -79,7 +79,10 @@ final class TableDirectories {
    * refused, unless it is at or below one of {@link Environment#plainPrefixes}.
    */
   static boolean checkAncestors(Environment environment, String name, Location prefix) {
-    TableDirectories checker = new TableDirectories(environment.store(), name, prefix);
+    // A user who may read the prefix learns only whether it lies inside a table.
+    environment.checkRead(prefix);
+    TableDirectories checker =
+        new TableDirectories(environment.withRights(null).store(), name, prefix);
     Location resolved = InputListing.resolveLinks(prefix);
     List<Runnable> probes = new ArrayList<>();
     for (Location ancestor : resolved.listAncestors()) {

@@ -68,7 +68,7 @@ public record Warehouse(Environment environment) {
   /** Returns whether there is a table at {@code location}. It reads no metadata file. */
   public boolean hasTable(Location location) {
     return location.isCatalogTable()
-        ? environment.catalogs().getClient(location).findTable(location).isPresent()
+        ? environment.openScope().findCatalogTable(location).isPresent()
         : environment.store().getObject(new TableLayout(location).getPointer()).isPresent();
   }
 

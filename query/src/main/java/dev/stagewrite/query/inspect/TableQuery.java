@@ -46,7 +46,7 @@ public final class TableQuery implements QueryEvaluator {
   private final Environment environment;
 
   public TableQuery(Environment environment) {
-    this.environment = environment;
+    this.environment = environment.openScope();
   }
 
   /**

@@ -44,7 +44,7 @@ public final class TableVerifier {
 
   /** Creates a verifier that lets {@code cluster}, if there is one, read a large table. */
   public TableVerifier(Environment environment, @Nullable InspectionCluster cluster) {
-    this.environment = environment;
+    this.environment = environment.openScope();
     this.cluster = cluster;
   }
 

@@ -106,7 +106,8 @@ public final class StatementPlanner {
   /** On a cluster, a large query runs as a job of a table that never gets a version. */
   private StatementPlan planQuery(String sql) {
     Location parent =
-        requireNonNullElse(environment.warehouse(), Location.of(ScratchDirectory.getDefaultRoot()));
+        requireNonNullElse(
+            environment.findRecordRoot(), Location.of(ScratchDirectory.getDefaultRoot()));
     QueryRequest query =
         Inspection.ofInputs(request.rowLimit())
             .toRequest(Table.at(environment, parent.resolve("_queries")), sql)

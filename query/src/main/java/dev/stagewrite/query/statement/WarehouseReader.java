@@ -4,6 +4,7 @@ import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Column;
@@ -75,7 +76,7 @@ record WarehouseReader(Warehouse warehouse) {
             Stream.of(Warehouse.DEFAULT_NAMESPACE),
             selectNames(
                 listChildren(warehouse.locateNamespace(ROOT_NAME), ListPage::prefixes),
-                prefix -> !warehouse.hasTable(prefix))
+                prefix -> !getUnlimitedWarehouse().hasTable(prefix))
                 .stream())
         .distinct()
         .sorted()
@@ -86,7 +87,9 @@ record WarehouseReader(Warehouse warehouse) {
   private List<String> listNames(ObjectKind kind, QualifiedName namespace) {
     Location prefix = warehouse.locateNamespace(namespace);
     return kind == ObjectKind.TABLE
-        ? selectNames(listChildren(prefix, ListPage::prefixes), warehouse::hasTable)
+        ? selectNames(
+            listChildren(prefix, ListPage::prefixes),
+            table -> isReadable(table) && warehouse.hasTable(table))
         : selectNames(
             listChildren(
                 Warehouse.locateDefinitions(kind, prefix),
@@ -97,12 +100,29 @@ record WarehouseReader(Warehouse warehouse) {
   private List<Location> listChildren(
       Location prefix, Function<ListPage, List<Location>> selector) {
     Set<Location> children = new TreeSet<>();
-    warehouse
+    getUnlimitedWarehouse()
         .environment()
         .store()
         .forEachPage(
             prefix, ObjectStore.Depth.CHILDREN, page -> children.addAll(selector.apply(page)));
-    return children.stream().filter(child -> Warehouse.isValidPart(child.getName())).toList();
+    UserRights rights = warehouse.environment().getRights();
+    return children.stream()
+        .filter(
+            child ->
+                Warehouse.isValidPart(child.getName()) && (rights == null || rights.canSee(child)))
+        .toList();
+  }
+
+  /**
+   * A user may not list the prefixes above their own, so the caller filters what it finds there.
+   */
+  private Warehouse getUnlimitedWarehouse() {
+    return new Warehouse(warehouse.environment().withRights(null));
+  }
+
+  private boolean isReadable(Location location) {
+    UserRights rights = warehouse.environment().getRights();
+    return rights == null || rights.canRead(location);
   }
 
   private List<String> selectNames(List<Location> locations, Predicate<Location> filter) {

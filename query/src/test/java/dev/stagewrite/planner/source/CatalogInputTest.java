@@ -99,7 +99,9 @@ class CatalogInputTest extends IcebergTestBase {
       String movedJson =
           new String(Json.encodeValue(input), UTF_8)
               .replace("s3://lake/events", "s3://lake/recreated");
-      assertThat(readIds(worker, Json.decodeValue(movedJson.getBytes(UTF_8), PinnedInput.class)))
+      InputFetcher laterJob =
+          new InputFetcher(Environment.fromVariables(variables), fixture.root.resolve("scratch"));
+      assertThat(readIds(laterJob, Json.decodeValue(movedJson.getBytes(UTF_8), PinnedInput.class)))
           .containsExactly("7");
     } finally {
       store.stop(0);

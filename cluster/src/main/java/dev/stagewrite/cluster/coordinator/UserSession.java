@@ -1,0 +1,108 @@
+package dev.stagewrite.cluster.coordinator;
+
+import dev.stagewrite.cluster.api.JobComparison;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.JobProfile;
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobService;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlService;
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
+import dev.stagewrite.cluster.api.SubmissionKey;
+import dev.stagewrite.cluster.statement.StatementService;
+import dev.stagewrite.core.storage.UserRights;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.planner.QueryExplanation;
+import dev.stagewrite.planner.request.QueryRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator as one user sees it. Every interface calls it. It checks the table of a request
+ * against the user's rights, since the coordinator answers some requests from its memory. All other
+ * locations are checked by the store of the request's {@link Environment}. Thread-safe.
+ */
+public final class UserSession implements JobService, SqlService {
+  private final Coordinator coordinator;
+  private final Environment environment;
+  private final JobBackend backend;
+  private final SqlService statements;
+
+  /** {@code environment} has the user's rights. */
+  UserSession(Coordinator coordinator, Environment environment, JobBackend backend) {
+    this.coordinator = coordinator;
+    this.environment = environment;
+    this.backend = backend;
+    this.statements =
+        new StatementService(
+            environment,
+            this,
+            isCancelled -> backend.createEvaluator(environment.getRights(), isCancelled),
+            /* distributesQueries= */ true);
+  }
+
+  /** Returns an environment whose store refuses what the user may not access. */
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  /** Returns null for an administrator. */
+  public @Nullable UserRights getRights() {
+    return environment.getRights();
+  }
+
+  @Override
+  public JobProgress submitJob(JobSubmission submission) {
+    environment.checkWrite(submission.query().table());
+    return coordinator.submitJob(submission.withRights(getRights()));
+  }
+
+  @Override
+  public JobProgress awaitSubmission(SubmissionKey key) {
+    environment.checkRead(key.table());
+    return coordinator.awaitSubmission(key);
+  }
+
+  @Override
+  public JobProgress abortJob(JobKey key) {
+    environment.checkWrite(key.table());
+    return coordinator.abortJob(key);
+  }
+
+  @Override
+  public QueryExplanation explainQuery(QueryRequest request) {
+    return coordinator.callManager(manager -> manager.explainQuery(request, getRights()));
+  }
+
+  @Override
+  public StatementResult submitStatement(SqlSubmission submission) {
+    return coordinator.callManager(manager -> statements.submitStatement(submission));
+  }
+
+  /** Compares a request with the stored job that has its id. */
+  public JobComparison compareJob(QueryRequest request) {
+    return coordinator.callManager(manager -> backend.compareJob(request, getRights()));
+  }
+
+  /** Returns the profile of a running or stopped job. */
+  public JobProfile getProfile(JobKey key) {
+    environment.checkRead(key.table());
+    return coordinator.getProfile(key);
+  }
+
+  /** Returns the cluster's status with only the jobs of the tables that the user may read. */
+  public ClusterStatus readStatus() {
+    ClusterStatus status = coordinator.readStatus();
+    UserRights rights = getRights();
+    return new ClusterStatus(
+        status.name(),
+        status.role(),
+        status.epoch(),
+        status.activeName(),
+        status.jobs().stream()
+            .filter(job -> rights == null || rights.canRead(job.progress().key().table()))
+            .toList(),
+        status.workers(),
+        status.throughput());
+  }
+}
