@@ -28,6 +28,12 @@ final class ExchangeDivider {
   /** Uneven sizes can yield up to this many times the batch count that was aimed at. */
   static final int MAXIMUM_COUNT_FACTOR = 4;
 
+  /**
+   * Up to this many rounds, the writers of table partitions run largest first, so that the slots
+   * finish together. With more, it is better that the files of a partition share a manifest.
+   */
+  private static final int MAXIMUM_SORTED_ROUND_COUNT = 16;
+
   private final ExchangeSizer sizer;
   private final StagePlan stage;
   private final Function<ExchangeSource, ExchangeSizes> sizes;
@@ -120,6 +126,11 @@ final class ExchangeDivider {
       if (tailFactor > 1) {
         splitLastRound(sources, partBytes, tailFactor);
       }
+    } else if (OutputFileSizer.writesTablePartitions(stage)
+        && countRounds(batches.size() - start) <= MAXIMUM_SORTED_ROUND_COUNT) {
+      batches
+          .subList(start, batches.size())
+          .sort(Comparator.comparingLong(BatchDescription::sumSizeBytes).reversed());
     }
   }
 
@@ -173,8 +184,14 @@ final class ExchangeDivider {
                   source -> requireNonNull(ranges.get(source.viewName())).sizeBytes()));
       int splitCount =
           countParts(parts, requireNonNull(ranges.get(largest.viewName())).sizeBytes(), batchBytes);
-      if (!canSplitPartition(largest, sources)) {
-        splitCount = Math.min(splitCount, OutputFileSizer.countWriters(stage, parts.sizeBytes()));
+      if (OutputFileSizer.writesTablePartitions(stage)) {
+        splitCount =
+            parts.end() - parts.first() > 1
+                ? 1
+                : OutputFileSizer.countWriters(
+                    sizer.settings(), stage, sizes.apply(largest), parts.sizeBytes(), splitCount);
+      } else if (!canSplitPartition(largest, sources)) {
+        splitCount = 1;
       }
       if (splitCount > 1) {
         splitPartition(largest, ranges, splitCount);

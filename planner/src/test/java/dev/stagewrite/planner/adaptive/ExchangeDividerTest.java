@@ -14,11 +14,15 @@ import dev.stagewrite.plan.StageHints;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.StageSource;
 import dev.stagewrite.plan.TableSink;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExchangeDividerTest {
   private static final List<StageSource> SOURCES =
@@ -94,6 +98,65 @@ class ExchangeDividerTest {
     assertThat(batches).hasSize(8 + 32);
     assertThat(batches.subList(0, 8)).allMatch(batch -> batch.sumSizeBytes() == 64_000_000);
     assertThat(batches.subList(8, 40)).allMatch(batch -> batch.sumSizeBytes() == 16_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 240, 192, 335000000", "600, 6000, 1200, 8300000000"})
+  void fewLargeTablePartitionsFillFourRoundsLargestFirst(
+      int slotCount, int producerCount, int partitionCount, long dayBytes) {
+    long[] partitionBytes = new long[partitionCount];
+    for (int day = 0; day < 30; day++) {
+      partitionBytes[3 * day] = dayBytes;
+    }
+
+    List<Long> sizes = divideTablePartitions(slotCount, producerCount, partitionBytes);
+
+    assertThat(sizes.size()).isBetween(7 * slotCount / 2, 4 * slotCount);
+    assertThat(sizes).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(sizes).allMatch(bytes -> bytes > 90_000_000 && bytes < 120_000_000);
+  }
+
+  @Test
+  void smallOrManyTablePartitionsAreNotDivided() {
+    long[] smallBytes = new long[192];
+    for (int day = 0; day < 30; day++) {
+      smallBytes[3 * day] = 40_000_000;
+    }
+    long[] manyBytes = LongStream.generate(() -> 300_000_000).limit(48).toArray();
+
+    assertThat(divideTablePartitions(24, 240, smallBytes)).hasSize(30);
+    assertThat(divideTablePartitions(24, 240, manyBytes)).hasSize(48);
+  }
+
+  /** Returns the sizes of the batches that are not empty. */
+  private static List<Long> divideTablePartitions(
+      int slotCount, int producerCount, long[] partitionBytes) {
+    StagePlan stage =
+        new StagePlan(
+            "",
+            "",
+            SOURCES.subList(0, 1),
+            new TableSink(TableSink.Arrangement.TABLE_PARTITIONS, 128 << 20),
+            0,
+            0,
+            Reproducibility.NONE,
+            false,
+            StageHints.NONE);
+    LongFunction<long[]> spreadBytes =
+        bytes -> LongStream.generate(() -> bytes / producerCount).limit(producerCount).toArray();
+    ExchangeSizes sizes =
+        new ExchangeSizes(
+            spreadBytes.apply(LongStream.of(partitionBytes).sum()),
+            partitionBytes,
+            0,
+            0,
+            range -> spreadBytes.apply(range.sizeBytes()));
+    return ExchangeDivider.divideSources(
+            new ExchangeSizer(new SizingSettings(slotCount, null, 0)), stage, 0, source -> sizes)
+        .stream()
+        .map(BatchDescription::sumSizeBytes)
+        .filter(bytes -> bytes > 0)
+        .toList();
   }
 
   @Test
