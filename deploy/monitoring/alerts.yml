@@ -50,3 +50,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+      - alert: StagewriteUsersFileInvalid
+        expr: stagewrite_coordinator_users_file_valid == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its users file, and keeps the last valid one."

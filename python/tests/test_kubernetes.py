@@ -96,6 +96,20 @@ def test_pods_meet_the_restricted_security_standard(server, namespace, values):
         assert "created" in output
 
 
+def test_only_coordinators_mount_the_users_file(server):
+    install_chart(server, "users", "usersSecret=team-users")
+
+    def get_pod(name):
+        return server.get_object("users", name)["spec"]["template"]["spec"]
+
+    coordinator = get_pod("statefulset/lake-coordinator")
+    container = coordinator["containers"][0]
+    mounts = {mount["name"]: mount["mountPath"] for mount in container["volumeMounts"]}
+    assert f"--users={mounts['users']}/users.json" in container["command"]
+    assert "team-users" in json.dumps(coordinator["volumes"])
+    assert "team-users" not in json.dumps(get_pod("deployment/lake-worker"))
+
+
 def test_job_commits_while_workers_scale_from_zero_and_back(pods):
     coordinators = pods.create_pods("statefulset/lake-coordinator")
     nodes = start_pods(pods.create_pods("statefulset/lake-store") + coordinators)

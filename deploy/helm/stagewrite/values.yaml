@@ -20,6 +20,9 @@ credentialsSecret: ""
 # A secret with the key catalogs.properties, for tables in REST catalogs.
 catalogsSecret: ""
 
+# A secret with the key users.json, for named users. Only coordinators mount it.
+usersSecret: ""
+
 serviceAccount:
   # For example eks.amazonaws.com/role-arn, which gives the pods their access to S3.
   annotations: {}

@@ -208,6 +208,7 @@ class TableVersion(_Response):
     version: int
     is_current: bool
     job_id: str | None = None
+    user: str | None = None
     time_millis: int
     operation: str
     row_count: int | None = None

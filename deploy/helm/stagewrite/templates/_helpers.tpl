@@ -95,6 +95,10 @@ spec:
     - name: catalogs
       secret: {secretName: {{ $values.catalogsSecret }}}
     {{- end }}
+    {{- if and $values.usersSecret (eq $role "coordinator") }}
+    - name: users
+      secret: {secretName: {{ $values.usersSecret }}}
+    {{- end }}
   containers:
     - name: {{ $role }}
       image: "{{ required "Set image.repository to the registry path of your image" $values.image.repository }}:{{ $values.image.tag | default $root.Chart.AppVersion }}"
@@ -117,6 +121,9 @@ spec:
         {{- end }}
         {{- if $values.catalogsSecret }}
         - {name: catalogs, mountPath: /etc/stagewrite/catalogs, readOnly: true}
+        {{- end }}
+        {{- if and $values.usersSecret (eq $role "coordinator") }}
+        - {name: users, mountPath: /etc/stagewrite/users, readOnly: true}
         {{- end }}
         {{- if eq $role "store" }}
         - {name: data, mountPath: /data}

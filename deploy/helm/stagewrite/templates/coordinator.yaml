@@ -14,8 +14,11 @@ spec:
             - coordinator
             - --host=0.0.0.0
             - --advertised-host=$(POD_NAME).{{ include "stagewrite.domain" $role }}
-            - --warehouse={{ .Values.warehouse }}
+            - --warehouse={{ trimSuffix "/" .Values.warehouse }}
             - --state={{ trimSuffix "/" .Values.warehouse }}/_cluster/{{ .Release.Namespace }}/{{ .Release.Name }}
+            {{- if .Values.usersSecret }}
+            - --users=/etc/stagewrite/users/users.json
+            {{- end }}
           args: {{ toJson .Values.coordinator.arguments }}
           ports: [{name: http, containerPort: 8100}]
           resources: {{ toJson .Values.coordinator.resources }}

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ final class AttachmentChecker {
   private static final Duration RESULT_RETENTION = Duration.ofMinutes(1);
 
   private final TermContext context;
-  private final Executor executor;
+  private final PlannerPools planners;
   private final Map<SubmissionKey, Comparison> comparisons = new ConcurrentHashMap<>();
 
   private static final class Comparison {
@@ -34,9 +33,9 @@ final class AttachmentChecker {
     volatile @Nullable Failure failure;
   }
 
-  AttachmentChecker(TermContext context, Executor executor) {
+  AttachmentChecker(TermContext context, PlannerPools planners) {
     this.context = context;
-    this.executor = executor;
+    this.planners = planners;
   }
 
   /** Returns false if the comparison needs more than {@code timeout}, and throws its refusal. */
@@ -50,7 +49,7 @@ final class AttachmentChecker {
     Comparison created = new Comparison();
     Comparison comparison = comparisons.computeIfAbsent(key, unused -> created);
     if (comparison.equals(created)) {
-      executor.execute(() -> runComparison(submission, created));
+      planners.getPool(submission.query()).execute(() -> runComparison(submission, created));
     }
     context.tasks().awaitLatch(comparison.completion, timeout);
     if (comparison.completion.getCount() > 0) {

@@ -7,6 +7,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.TableHead;
 import java.util.function.BooleanSupplier;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,8 @@ public final class AutomaticCompactions {
   }
 
   private static boolean isAutomatic(Snapshot snapshot) {
-    return snapshot.summary() != null
+    // A user can give any job such an id, but only a compaction keeps all rows.
+    return DataOperations.REPLACE.equals(snapshot.operation())
         && isAutomatic(snapshot.summary().getOrDefault(TableHead.JOB_ID_PROPERTY, ""));
   }
 

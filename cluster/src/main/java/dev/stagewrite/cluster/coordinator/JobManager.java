@@ -50,14 +50,14 @@ final class JobManager implements JobService {
   private static final int COLLECTOR_THREAD_COUNT = 256;
 
   private static final int ENCODER_THREAD_COUNT = 3;
-  static final int PLANNER_THREAD_COUNT = 32;
+
   private static final int LOADER_THREAD_COUNT = 8;
 
   /** From this {@code stalledTermCount}, jobs are continued one at a time. */
   private static final int ISOLATED_TERM_COUNT = ManagedJob.STALLED_TERM_LIMIT - 3;
 
   private final TermContext context;
-  private final Executor planners;
+  private final PlannerPools planners;
   private final OutcomeReader outcomes;
   private final AttachmentChecker attachmentChecker;
   private final SubmissionIndex submissions = new SubmissionIndex();
@@ -88,7 +88,7 @@ final class JobManager implements JobService {
                         Optional.ofNullable(jobs.get(key))
                             .ifPresent(ManagedJob::countZombieWrite)));
     this.outcomes = new OutcomeReader(environment);
-    this.planners = tasks.createExecutor("stagewrite-planner", PLANNER_THREAD_COUNT);
+    this.planners = new PlannerPools(tasks, environment.catalogs());
     this.context =
         new TermContext(
             environment,
@@ -193,6 +193,7 @@ final class JobManager implements JobService {
     JobEntry entry = JobEntry.of(submission, context.environment().clock().millis());
     SubmissionKey key = submission.toSubmissionKey();
     int slotCount = context.countSlots();
+    Executor pool = planners.getPool(submission.query());
     synchronized (jobs) {
       ManagedJob resent = submissions.findJob(key).orElse(null);
       if (resent != null) {
@@ -227,7 +228,7 @@ final class JobManager implements JobService {
       if (isStopped) {
         created.stopJob();
       } else {
-        created.scheduleOpening(planners, existing, submission, slotCount);
+        created.scheduleOpening(pool, existing, submission, slotCount);
       }
       return created;
     }

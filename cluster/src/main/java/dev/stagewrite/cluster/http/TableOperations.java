@@ -25,6 +25,9 @@ public final class TableOperations {
   /** Each has the memory limit of planning. */
   private static final int VERIFICATION_PROCESS_LIMIT = 2;
 
+  /** Each holds one of the threads that also answer submissions and polls. */
+  private static final int WAITING_VERIFICATION_LIMIT = 32;
+
   record Expiry(
       Location table,
       @Nullable Long olderThanMillis,
@@ -108,6 +111,12 @@ public final class TableOperations {
     environment.withRights(rights).checkRead(request.table());
     Map<String, String> processVariables = new HashMap<>(variables);
     processVariables.putAll(accessVariables);
+    if (verificationProcesses.getQueueLength() >= WAITING_VERIFICATION_LIMIT) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "The verification was refused: %d others are waiting",
+          WAITING_VERIFICATION_LIMIT);
+    }
     verificationProcesses.acquireUninterruptibly();
     try (CallableProcess process =
         new CallableProcess(VerificationProcess.class, limits, processVariables)) {

@@ -98,7 +98,7 @@ record UsersFile(Path file, Location warehouse, Location statePrefix) {
         parsePrefixes(name, entry.write()),
         root.resolve(HOMES_NAME).resolve(name),
         Stream.concat(
-                Stream.of(HOMES_NAME, "_queries", "_scripts").map(root::resolve),
+                Stream.of(HOMES_NAME, "_queries", "_scripts", "_cluster").map(root::resolve),
                 Stream.of(statePrefix.resolveLinks()))
             .toList());
   }

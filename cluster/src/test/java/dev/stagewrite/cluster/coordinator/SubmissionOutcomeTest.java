@@ -424,7 +424,7 @@ class SubmissionOutcomeTest {
     Coordinator coordinator = startCoordinator();
     cluster.startWorker(2);
     List<QueryRequest> requests =
-        IntStream.range(0, JobManager.PLANNER_THREAD_COUNT)
+        IntStream.range(0, PlannerPools.THREAD_COUNT)
             .mapToObj(
                 index ->
                     QueryRequest.of(

@@ -149,6 +149,16 @@ class MaintenanceTest {
   }
 
   @Test
+  void jobThatLosesToAnotherWriteWithSuchAnIdFails() {
+    appendFiles(0, 3, ENABLED);
+    stageJob(createUpsert());
+    commitJob(
+        QueryRequest.ofDelete(AutomaticCompactions.JOB_ID_PREFIX + "rival", location, "id < 25"));
+
+    assertThatThrownBy(() -> commitJob(createUpsert())).hasMessageContaining("--restart");
+  }
+
+  @Test
   void jobThatLosesToAnAutomaticCompactionIsPlannedAgain() {
     appendFiles(0, 3, ENABLED);
     stageJob(createUpsert());

@@ -167,7 +167,7 @@ public final class CatalogClient {
                         ErrorHandlers.namespaceErrorHandler())
                     .properties()
                     .get("location");
-            if (directory == null) {
+            if (directory == null || directory.isBlank()) {
               throw e;
             }
             return postTable(
@@ -175,7 +175,10 @@ public final class CatalogClient {
                 identifier,
                 request
                     .withLocation(
-                        LocationUtil.stripTrailingSlash(directory) + "/" + identifier.name())
+                        // Hive writes s3a://, which Glue refuses.
+                        LocationUtil.stripTrailingSlash(directory.replaceFirst("^s3[an]:", "s3:"))
+                            + "/"
+                            + identifier.name())
                     .build());
           }
         });

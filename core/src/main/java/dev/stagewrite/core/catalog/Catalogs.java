@@ -78,6 +78,20 @@ public final class Catalogs {
     return clients.computeIfAbsent(table.getCatalogPath().get(0), this::createClient);
   }
 
+  /**
+   * Returns the configured names; none if the file is invalid, which {@link #getClient} reports.
+   */
+  public List<String> listNames() {
+    try {
+      return configuration.get().keySet().stream()
+          .filter(key -> key.matches("[^.]+\\.uri"))
+          .map(key -> key.substring(0, key.indexOf('.')))
+          .toList();
+    } catch (StagewriteException e) {
+      return List.of();
+    }
+  }
+
   /** Returns whether a job must call {@link #openScope} before it loads a table. */
   public boolean needsScope() {
     return grants == null && !equals(NONE);

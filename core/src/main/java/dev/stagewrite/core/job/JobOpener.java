@@ -5,6 +5,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.UserAccessException;
 import dev.stagewrite.core.storage.UserRights;
+import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -279,7 +280,11 @@ public final class JobOpener {
   }
 
   private PlanWriter.WrittenPlan writePlan(
-      String jobId, Map<String, String> options, Planner planner, Optional<TableHead> head) {
+      String jobId, Map<String, String> options, Planner planner, Optional<TableHead> loadedHead) {
+    Optional<TableHead> head =
+        table.getPointer() instanceof CatalogPointer catalog
+            ? loadedHead.map(found -> catalog.ensureVersion(table, found))
+            : loadedHead;
     return new PlanWriter(table, rangeSize)
         .writePlan(
             jobId,

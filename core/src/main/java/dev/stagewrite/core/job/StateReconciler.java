@@ -193,8 +193,14 @@ public final class StateReconciler {
   public void checkTableUuid(JobState state, Optional<TableHead> head) {
     if (table.isInCatalog() && !belongsToTable(state, head)) {
       throw StagewriteException.ofInvalidInput(
-          "Job '%s' is %s and belongs to an earlier table %s with tableUuid=%s, which was dropped or renamed. Use another job id",
-          jobId, state.status(), table.getLocation(), state.tableUuid());
+          "Job '%s' is %s and belongs to an earlier table %s with tableUuid=%s, which was dropped or renamed. %sUse another job id",
+          jobId,
+          state.status(),
+          table.getLocation(),
+          state.tableUuid(),
+          state.status() == JobState.Status.COMMITTING
+              ? "That table may have the job's rows. "
+              : "");
     }
   }
 

@@ -162,6 +162,26 @@ public final class CatalogPointer implements VersionPointer {
     return metadata.uuid();
   }
 
+  /** Returns {@code head}, or a successor in which the rows of format version 1 have a version. */
+  public TableHead ensureVersion(Table table, TableHead head) {
+    if (!UpgradeSnapshot.isNeeded(head)) {
+      return head;
+    }
+    prepareTable(Optional.of(head), head.metadata().spec(), head.metadata().formatVersion());
+    // The probe may have used a sequence number.
+    TableHead base = loadHead();
+    Optional<StagewriteException> failure =
+        UpgradeSnapshot.isNeeded(base)
+            ? sendRequest(UpgradeSnapshot.prepareRequest(table, base))
+            : Optional.empty();
+    TableHead current = loadHead();
+    if (UpgradeSnapshot.isNeeded(current)) {
+      throw failure.orElseGet(
+          () -> table.describeContradiction("its current snapshot has no sequence number"));
+    }
+    return current;
+  }
+
   @Override
   public Optional<TableHead> readHead(boolean isWriter) {
     Optional<TableMetadata> metadata =
@@ -191,6 +211,12 @@ public final class CatalogPointer implements VersionPointer {
           client.getName(),
           AGE_LIMIT_PROPERTY,
           parseAgeLimit());
+    }
+    if (base != null && UpgradeSnapshot.isNeeded(base)) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "The commit to %s is refused: another engine has made a snapshot of format version 1 current. Repeat the command that opened the job with --restart",
+          name);
     }
     if (fencedCommitCount.get() >= FENCE_LIMIT) {
       throw StagewriteException.of(
@@ -286,11 +312,8 @@ public final class CatalogPointer implements VersionPointer {
     if (parseAgeLimit().toMillis() <= 0) {
       return Optional.of(AGE_LIMIT_PROPERTY + " is not positive");
     }
-    if (metadata.formatVersion() < 2
-        || metadata.formatVersion() > 3
-        || (metadata.currentSnapshot() != null
-            && metadata.currentSnapshot().sequenceNumber() == 0)) {
-      return Optional.of("it and its current snapshot must have Iceberg format version 2 or 3");
+    if (metadata.formatVersion() < 2 || metadata.formatVersion() > 3) {
+      return Optional.of("it must have Iceberg format version 2 or 3");
     }
     if (metadata.properties().containsKey("encryption.key-id")) {
       return Optional.of("it is encrypted");
