@@ -6,6 +6,7 @@ import dev.stagewrite.engine.MemoryPool;
 import dev.stagewrite.engine.RowOrdinals;
 import dev.stagewrite.exchange.block.KeyFilter;
 import dev.stagewrite.parquet.scan.OversizedValuesException;
+import dev.stagewrite.parquet.scan.ValueRangeException;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.StagePlan;
@@ -111,6 +112,8 @@ final class BatchComputation implements AutoCloseable {
       } catch (StagewriteException | UncheckedIOException e) {
         if (e.getCause() instanceof OversizedValuesException) {
           selectSources(sources, SplitScan.class).forEach(SplitScan::requireDuckDbReader);
+        } else if (e.getCause() instanceof ValueRangeException) {
+          selectSources(sources, SplitScan.class).forEach(SplitScan::requireSingleRows);
         } else if (!hasReservedDisk && diskReservation.reserveDiskAfter(e)) {
           LOGGER.info("Batch {} ran out of disk space; running it again", task.batchIndex());
           hasReservedDisk = true;
@@ -172,7 +175,10 @@ final class BatchComputation implements AutoCloseable {
         .max(Comparator.comparingLong(SplitScan::getSizeBytes))
         .ifPresent(
             scan -> {
-              scanReader = scan.chooseReader(() -> listLabels(sources, engine.getEngine()));
+              scanReader =
+                  scan.chooseReader(
+                      () -> listLabels(sources, engine.getEngine()),
+                      sink.acceptsAggregatedScan() ? stage.sql() : null);
 
               // Its view decides the ENUM type of the others.
               Collections.swap(orderedSources, 0, orderedSources.indexOf(scan));

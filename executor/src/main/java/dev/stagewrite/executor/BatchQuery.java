@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the views of one batch's sources, and prepares a query of them. */
@@ -21,7 +22,7 @@ final class BatchQuery {
   private @Nullable String enumType;
   private @Nullable DirectView directView;
   private @Nullable DirectRows directRows;
-  private @Nullable HeapJoin heapJoin;
+  private UnaryOperator<String> sqlResolver = UnaryOperator.identity();
   private int exchangeCount;
   private boolean hasUnreadColumns = true;
 
@@ -73,12 +74,23 @@ final class BatchQuery {
 
   /** Makes the stage's queries read the view of {@code join}. */
   void setHeapJoin(HeapJoin join) {
-    heapJoin = join;
+    sqlResolver = join::replaceQuery;
+  }
+
+  /** Makes the query that wraps {@code stageSql} wrap {@code otherSql}. */
+  void replaceStageSql(String stageSql, String otherSql) {
+    sqlResolver =
+        sql -> {
+          if (!sql.contains(stageSql)) {
+            throw new IllegalStateException("The batch's views do not fit the query " + sql);
+          }
+          return sql.replace(stageSql, otherSql);
+        };
   }
 
   /** Returns the SQL that runs for {@code sql}. */
   String resolveSql(String sql) {
-    return heapJoin == null ? sql : heapJoin.replaceQuery(sql);
+    return sqlResolver.apply(sql);
   }
 
   void setDirectView(DirectView view) {

@@ -17,6 +17,11 @@ interface BatchSink extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether {@link #addRows} runs the stage's own SQL, so that its scan may aggregate. */
+  default boolean acceptsAggregatedScan() {
+    return false;
+  }
+
   /** Runs the stage's SQL for one pass, and encodes its rows. */
   void addRows(BatchQuery query, @Nullable KeyFilter keyFilter);
 

@@ -75,6 +75,11 @@ final class ExchangeUpload implements BatchSink {
   }
 
   @Override
+  public boolean acceptsAggregatedScan() {
+    return !isUnreduced;
+  }
+
+  @Override
   public void addRows(BatchQuery query, @Nullable KeyFilter keyFilter) {
     StagePlan stage = task.getStage();
     String sql = isUnreduced ? requireNonNull(stage.hints().unreducedSql()) : stage.sql();

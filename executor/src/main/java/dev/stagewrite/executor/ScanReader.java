@@ -11,6 +11,8 @@ public enum ScanReader {
 
   /** The scan function's decoder, which passes its vectors to the sink without a query. */
   DIRECT,
+  /** The scan function, which returns groups of rows to the query's aggregate. */
+  AGGREGATED,
   /** The batch reads exchanges, and joins or filters their rows while it decodes them. */
   HEAP
 }

@@ -9,9 +9,12 @@ import dev.stagewrite.input.fetch.InputFetcher;
 import dev.stagewrite.parquet.encoder.FileOptions;
 import dev.stagewrite.parquet.encoder.PageCopier;
 import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.parquet.scan.AggregationRequest;
 import dev.stagewrite.parquet.scan.EnumColumns;
 import dev.stagewrite.parquet.scan.ReaderSelector;
+import dev.stagewrite.parquet.scan.ScanFunction;
 import dev.stagewrite.parquet.scan.ScanRequest;
+import dev.stagewrite.plan.AggregatedScan;
 import dev.stagewrite.plan.BatchInput;
 import dev.stagewrite.plan.DirectScan;
 import dev.stagewrite.plan.KeyRange;
@@ -33,8 +36,15 @@ final class SplitScan implements BatchSource {
   private final BatchInput split;
   private final FetchedInput files;
   private @Nullable ScanRequest scanRequest;
+  private @Nullable Groups groups;
+  private boolean requiresSingleRows;
   private boolean requiresDuckDbReader;
   private Set<String> skippedColumns = Set.of();
+
+  /**
+   * The view has the groups of {@code request}, over which {@code sql} replaces {@code stageSql}.
+   */
+  private record Groups(AggregationRequest request, String stageSql, String sql) {}
 
   SplitScan(InputFetcher fetcher, PinnedInput input, ScanSource source, BatchInput split) {
     this.source = source;
@@ -76,12 +86,18 @@ final class SplitScan implements BatchSource {
    * engine has one such function, so this may be called for only one scan of a batch.
    *
    * @param otherLabels returns the values of the ENUM candidates of the stage's WHOLE scans
+   * @param stageSql the query that reads the view; null if the scan must return single rows
    */
-  ScanReader chooseReader(Supplier<Set<String>> otherLabels) {
+  ScanReader chooseReader(Supplier<Set<String>> otherLabels, @Nullable String stageSql) {
+    groups = null;
     ScanRequest scan =
         requiresDuckDbReader ? null : ScanRequest.findScan(files, listKeyFilters()).orElse(null);
     if (scan == null) {
       return ScanReader.DUCKDB;
+    }
+    groups = stageSql == null ? null : findGroups(scan, stageSql).orElse(null);
+    if (groups != null) {
+      return ScanReader.AGGREGATED;
     }
     scan.file().skipColumns(skippedColumns);
     if (!source.enumCandidates().isEmpty() && EnumColumns.hasEnoughRows(scan.file())) {
@@ -94,6 +110,17 @@ final class SplitScan implements BatchSource {
     return scan.file().getEnumColumns().labels().isEmpty()
         ? ScanReader.FUNCTION
         : ScanReader.FUNCTION_WITH_ENUMS;
+  }
+
+  private Optional<Groups> findGroups(ScanRequest scan, String stageSql) {
+    AggregatedScan plan = source.aggregatedScan();
+    return plan == null
+            || !plan.describesQuery(stageSql)
+            || requiresSingleRows
+            || split.keyRange() != null
+        ? Optional.empty()
+        : AggregationRequest.findRequest(scan, plan.aggregation())
+            .map(request -> new Groups(request, stageSql, plan.sql()));
   }
 
   /**
@@ -134,6 +161,13 @@ final class SplitScan implements BatchSource {
           .getEngine()
           .execute("SET VARIABLE " + BatchInput.SPLIT_ID_VARIABLE + " = " + splitId);
       query.addSignature(splitId);
+    }
+    if (groups != null) {
+      query.addView(source.viewName(), "FROM " + ScanFunction.CALL_SQL);
+      query.addSignature(groups.request().getSignature());
+      query.replaceStageSql(groups.stageSql(), groups.sql());
+      query.getEngine().getScanFunction().runWithGroups(groups.request(), statements);
+      return;
     }
     ScanRequest scan = scanRequest;
     if (scan == null) {
@@ -199,6 +233,12 @@ final class SplitScan implements BatchSource {
   void requireDuckDbReader() {
     requiresDuckDbReader = true;
     scanRequest = null;
+    groups = null;
+  }
+
+  /** Leaves the aggregate to DuckDB in every later execution of the batch. */
+  void requireSingleRows() {
+    requiresSingleRows = true;
   }
 
   @Override

@@ -39,7 +39,7 @@ public record DirectScan(
     return sqlDigest.equals(computeDigest(sql));
   }
 
-  private static String computeDigest(String sql) {
+  static String computeDigest(String sql) {
     return Digests.computeSha256(sql.getBytes(UTF_8));
   }
 }

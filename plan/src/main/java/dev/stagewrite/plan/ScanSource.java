@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     candidates of all scans of the stage share
  * @param keyColumns for each key of the stage's sink that copies a column of this scan, that column
  * @param directScan if not null, how a batch of this scan may bypass the stage's SQL
+ * @param aggregatedScan if not null, how a batch may aggregate rows while it decodes them
  */
 public record ScanSource(
     String viewName,
@@ -32,7 +33,8 @@ public record ScanSource(
     Set<String> enumCandidates,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<JoinFilter> joinFilters,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> keyColumns,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DirectScan directScan)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DirectScan directScan,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AggregatedScan aggregatedScan)
     implements StageSource {
 
   /** Refuses a mode that only an exchange has. */
@@ -64,6 +66,7 @@ public record ScanSource(
         enumCandidates,
         List.of(),
         Map.of(),
+        null,
         null);
   }
 
@@ -79,7 +82,8 @@ public record ScanSource(
         enumCandidates,
         otherFilters,
         otherKeys,
-        directScan);
+        directScan,
+        aggregatedScan);
   }
 
   /** Returns the same scan with other {@code filters}. */
@@ -94,7 +98,8 @@ public record ScanSource(
         enumCandidates,
         joinFilters,
         keyColumns,
-        directScan);
+        directScan,
+        aggregatedScan);
   }
 
   /** Returns the same scan with another {@code directScan}. */
@@ -109,6 +114,23 @@ public record ScanSource(
         enumCandidates,
         joinFilters,
         keyColumns,
+        otherScan,
+        aggregatedScan);
+  }
+
+  /** Returns the same scan with another {@code aggregatedScan}. */
+  public ScanSource withAggregatedScan(AggregatedScan otherScan) {
+    return new ScanSource(
+        viewName,
+        inputName,
+        mode,
+        columns,
+        filters,
+        files,
+        enumCandidates,
+        joinFilters,
+        keyColumns,
+        directScan,
         otherScan);
   }
 }

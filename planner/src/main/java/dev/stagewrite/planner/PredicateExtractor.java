@@ -11,6 +11,7 @@ import dev.stagewrite.parquet.predicate.InputFilter.Operator;
 import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueSet;
 import dev.stagewrite.parquet.predicate.ValueText;
+import dev.stagewrite.planner.scan.Constants;
 import dev.stagewrite.sql.syntax.ComparisonType;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Between;
@@ -18,7 +19,6 @@ import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.Cast;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
-import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Operation;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -27,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -122,7 +121,7 @@ public final class PredicateExtractor {
   }
 
   private RowPredicate compareOperands(SqlExpression left, Operator operator, SqlExpression right) {
-    if (findLiteral(left).isEmpty()) {
+    if (Constants.findLiteral(left).isEmpty()) {
       return compareTerm(left, operator, List.of(right));
     }
     Operator mirrored =
@@ -145,8 +144,8 @@ public final class PredicateExtractor {
     List<Object> values = new ArrayList<>();
     for (SqlExpression constant : constants) {
       Optional<Object> value =
-          findLiteral(constant)
-              .filter(text -> getCastType((Cast) constant).equals(term.type()))
+          Constants.findLiteral(constant)
+              .filter(text -> Constants.getCastType((Cast) constant).equals(term.type()))
               .map(text -> ValueText.parseValue(term.type(), text));
       if (value.isEmpty()) {
         return RowPredicate.ofTrue();
@@ -159,7 +158,7 @@ public final class PredicateExtractor {
   /** Handles {@code LIKE 'text%'}, which DuckDB has turned into a call. */
   private RowPredicate toPrefixPredicate(Call call) {
     MonotonicTerm term = findTerm(call.getOperand(0)).orElse(null);
-    byte[] lower = findLiteral(call.getOperand(1)).orElse("").getBytes(UTF_8);
+    byte[] lower = Constants.findLiteral(call.getOperand(1)).orElse("").getBytes(UTF_8);
     if (term == null || !term.type().equals(SqlType.VARCHAR) || lower.length == 0) {
       return RowPredicate.ofTrue();
     }
@@ -178,13 +177,13 @@ public final class PredicateExtractor {
     MonotonicTerm.OffsetFinder sessionZone = createOffsetFinder("current_setting('TimeZone')");
     if (node instanceof Cast cast) {
       return findTerm(cast.operand())
-          .flatMap(term -> term.applyCast(getCastType(cast), sessionZone));
+          .flatMap(term -> term.applyCast(Constants.getCastType(cast), sessionZone));
     }
     if (!(node instanceof Call call) || call.arguments().isEmpty()) {
       return Optional.empty();
     }
     Optional<String> option =
-        findLiteral(call.getOperand(0)).filter(text -> call.arguments().size() == 2);
+        Constants.findLiteral(call.getOperand(0)).filter(text -> call.arguments().size() == 2);
     return switch (call.getName()) {
       // An engine guard wraps some casts in this call.
       case "least" -> findTerm(call.getOperand(0)).filter(term -> call.arguments().size() == 1);
@@ -217,25 +216,5 @@ public final class PredicateExtractor {
           .stream()
           .collect(Collectors.summarizingLong(offset -> offset));
     };
-  }
-
-  /** Returns the text of a constant, which is the cast of a literal other than NULL. */
-  private static Optional<String> findLiteral(SqlExpression node) {
-    return (node instanceof Cast cast
-            && cast.operand() instanceof Literal literal
-            && Set.of(Literal.Kind.STRING, Literal.Kind.INTEGER, Literal.Kind.NUMERIC)
-                .contains(literal.kind()))
-        ? Optional.of(literal.text())
-        : Optional.empty();
-  }
-
-  private static SqlType getCastType(Cast cast) {
-    List<String> parameters =
-        cast.type().findNodes(Literal.class).stream().map(Literal::text).toList();
-    String name = cast.type().getName();
-    if (name.equals("DECIMAL") && parameters.size() == 2) {
-      return SqlType.parse(name + "(" + String.join(",", parameters) + ")");
-    }
-    return name.equals("TIMESTAMP_US") ? SqlType.TIMESTAMP : SqlType.parse(name);
   }
 }

@@ -41,9 +41,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -183,6 +185,21 @@ final class StageGraphBuilder {
         orderedStages.contains(stage),
         unreducedRoot == null || sink.keyColumns().isEmpty() ? null : toQuery.apply(unreducedRoot));
     addDirectScans(new DirectScanPlanner(context.engine(), subplan, names, sink.columns()));
+    if (batches.get(batches.size() - 1).size() > 1) {
+      stages.add(
+          AggregatedScanPlanner.annotateStage(
+              context,
+              subplan,
+              stages.remove(stages.size() - 1),
+              (root, view) -> {
+                Map<String, List<ExchangeColumn>> views = listViewColumns(subplan);
+                views.put(view.viewName(), view.columns());
+                String sql = toQuery.apply(root).formatSql();
+                return describeColumns(bindViews(views, sql)).equals(sink.columns())
+                    ? Optional.of(rewriteForUtc(views, sql))
+                    : Optional.empty();
+              }));
+    }
     indexes.put(stage, stages.size() - 1);
   }
 
@@ -247,17 +264,28 @@ final class StageGraphBuilder {
 
   /** Returns {@code sql} over a row of typed NULLs for each source. */
   private String bindSources(Subplan subplan, String sql) {
+    return bindViews(listViewColumns(subplan), sql);
+  }
+
+  private static String bindViews(Map<String, List<ExchangeColumn>> views, String sql) {
     StringJoiner definitions = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
-    for (Source source : subplan.sources()) {
-      definitions.add(
-          streamColumns(source)
-              .map(
-                  column -> ", " + column.typedNull() + " AS " + Sql.quoteIdentifier(column.name()))
-              .collect(
-                  Collectors.joining(
-                      "", source.viewName() + " AS (SELECT 1 AS " + source.viewName(), ")")));
-    }
+    views.forEach(
+        (name, columns) ->
+            definitions.add(
+                columns.stream()
+                    .map(
+                        column ->
+                            ", " + column.typedNull() + " AS " + Sql.quoteIdentifier(column.name()))
+                    .collect(Collectors.joining("", name + " AS (SELECT 1 AS " + name, ")"))));
     return definitions + "FROM (" + sql + ")";
+  }
+
+  private Map<String, List<ExchangeColumn>> listViewColumns(Subplan subplan) {
+    Map<String, List<ExchangeColumn>> views = new LinkedHashMap<>();
+    subplan
+        .sources()
+        .forEach(source -> views.put(source.viewName(), streamColumns(source).toList()));
+    return views;
   }
 
   private Stream<ExchangeColumn> streamColumns(Source source) {
@@ -268,12 +296,12 @@ final class StageGraphBuilder {
         : getSink((Source.StageResult) source).columns().stream();
   }
 
-  private String rewriteForUtc(Subplan subplan, String sql) {
+  private String rewriteForUtc(Map<String, List<ExchangeColumn>> views, String sql) {
     return UtcRewriter.rewriteSql(
         context.engine(),
         sql,
-        subplan.sources().stream()
-            .flatMap(this::streamColumns)
+        views.values().stream()
+            .flatMap(List::stream)
             .map(
                 column ->
                     new Column(
@@ -317,7 +345,7 @@ final class StageGraphBuilder {
     Function<StageQuery, String> printer =
         printed ->
             sqlByQuery.computeIfAbsent(
-                printed, unused -> rewriteForUtc(subplan, printed.formatSql()));
+                printed, unused -> rewriteForUtc(listViewColumns(subplan), printed.formatSql()));
     List<Operator> operators = subplan.root().streamOperators().toList();
     List<BatchDescription> stageBatches =
         ScanDivider.listBatches(

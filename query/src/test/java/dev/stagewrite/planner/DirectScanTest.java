@@ -3,17 +3,12 @@ package dev.stagewrite.planner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.SnapshotFiles;
-import dev.stagewrite.executor.Batch;
-import dev.stagewrite.executor.BatchRunner;
-import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.executor.ScanReader;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AfterAll;
@@ -59,29 +54,9 @@ class DirectScanTest {
   /** Runs the job, compares its rows with DuckDB's, and returns the readers of its last stage. */
   private static List<ScanReader> runQuery(QueryRequest request) {
     Job job = fixture.openJob(request);
-    List<List<ScanReader>> readers = runJob(job);
+    List<List<ScanReader>> readers = ScanReaders.runJob(job, directory);
     fixture.assertSameRows(job.getTable(), request.sql());
     return readers.get(readers.size() - 1);
-  }
-
-  /** Runs and commits {@code job}, and returns the readers of each stage. */
-  private static List<List<ScanReader>> runJob(Job job) {
-    List<List<ScanReader>> readers = new ArrayList<>();
-    try (BatchRunner runner = new BatchRunner(job, directory)) {
-      for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
-        readers.add(new ArrayList<>());
-        for (int batchIndex : JobRunner.resolveBatches(job, stageIndex)) {
-          try (Batch batch = runner.createBatch(batchIndex)) {
-            batch.fetchInput();
-            batch.computeResult();
-            readers.get(stageIndex).add(batch.getScanReader());
-            assertThat(batch.stageResult(() -> {})).isPresent();
-          }
-        }
-      }
-    }
-    new Committer(job).commitJob();
-    return readers;
   }
 
   @Test
@@ -93,7 +68,8 @@ class DirectScanTest {
         fixture.openJob(
             QueryRequest.ofDelete("delete", request.table(), "kind = 'secret'")
                 .withBatchSizeBytes(0L));
-    assertThat(runJob(job)).anyMatch(readers -> readers.contains(ScanReader.DIRECT));
+    assertThat(ScanReaders.runJob(job, directory))
+        .anyMatch(readers -> readers.contains(ScanReader.DIRECT));
     fixture.assertSameRows(job.getTable(), "SELECT id, text, kind FROM e WHERE id % 11 <> 0");
     // The encoder takes the bounds from the whole dictionary.
     TableMetadata metadata = job.getTable().loadHead().metadata();
@@ -136,7 +112,9 @@ class DirectScanTest {
     String sql =
         "FROM live QUALIFY row_number() OVER (PARTITION BY ordered_key ORDER BY id DESC) = 1";
     Job job = fixture.openJob(fixture.createRequest(sql));
-    assertThat(runJob(job)).singleElement().matches(readers -> readers.contains(ScanReader.DIRECT));
+    assertThat(ScanReaders.runJob(job, directory))
+        .singleElement()
+        .matches(readers -> readers.contains(ScanReader.DIRECT));
     fixture.assertSameRows(job.getTable(), sql);
   }
 
@@ -195,7 +173,10 @@ class DirectScanTest {
           """)
   void exchangesRowsWithoutQuery(boolean isDirect, String sql) {
     Job job = fixture.openJob(fixture.createRequest(sql).withBroadcastLimitBytes(0L));
-    assertThat(runJob(job).stream().flatMap(List::stream).anyMatch(ScanReader.DIRECT::equals))
+    assertThat(
+            ScanReaders.runJob(job, directory).stream()
+                .flatMap(List::stream)
+                .anyMatch(ScanReader.DIRECT::equals))
         .isEqualTo(isDirect);
     fixture.assertSameRows(job.getTable(), sql);
   }

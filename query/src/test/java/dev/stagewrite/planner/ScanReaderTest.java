@@ -92,7 +92,8 @@ class ScanReaderTest {
           FUNCTION            | SELECT v FROM e WHERE digit IN (2, 7)
           FUNCTION            | FROM small WHERE range <> 5
           FUNCTION_WITH_ENUMS | SELECT s, -id AS id FROM e
-          FUNCTION_WITH_ENUMS | SELECT s, sum(id) AS total FROM e GROUP BY s
+          FUNCTION_WITH_ENUMS | SELECT s, sum(id % 9) AS total FROM e GROUP BY s
+          AGGREGATED          | SELECT s, sum(id) AS total FROM e GROUP BY s
           """)
   void readerFollowsFromThePlan(ScanReader expectedReader, String sql) {
     try (BatchRunner runner =

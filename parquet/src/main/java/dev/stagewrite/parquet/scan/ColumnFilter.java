@@ -120,7 +120,7 @@ final class ColumnFilter {
   int selectIds(int[] ids, int[] rows, int count, int[] target) {
     byte[] table = matches;
     int passedCount = 0;
-    if (rows == ScanCursor.ALL_ROWS) {
+    if (rows == BlockCursor.ALL_ROWS) {
       for (int row = 0; row < count; row++) {
         target[passedCount] = row;
         passedCount += table[ids[row]];

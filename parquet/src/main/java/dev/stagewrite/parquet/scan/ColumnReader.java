@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Decodes one column in blocks of rows, each within one page. A block is a set of {@link Values},
  * and for each row an index into them. A page from which no block is loaded is never decompressed.
  */
-final class ColumnReader implements AutoCloseable {
+final class ColumnReader implements ColumnBlock, AutoCloseable {
   /** Smooths the noise of blocks in which few rows reach a filter. */
   private static final int AVERAGED_BLOCK_COUNT = 8;
 
@@ -48,8 +48,11 @@ final class ColumnReader implements AutoCloseable {
   private @Nullable HybridDecoder idDecoder;
   private @Nullable ValueDecoder valueDecoder;
   private boolean isDictionaryBlock;
-  private int[] indexes = ScanCursor.ALL_ROWS;
+  private int[] indexes = BlockCursor.ALL_ROWS;
   private boolean hasNulls;
+
+  /** The number of the block's ids if {@link #idDecoder} is still before them, and otherwise 0. */
+  private int pendingIdCount;
 
   private boolean isDictionaryInlineAscii;
 
@@ -72,7 +75,7 @@ final class ColumnReader implements AutoCloseable {
         enumColumns.names().contains(column.getName())
             ? new Values(enumColumns.getVectorBytes())
             : null;
-    ids = new int[(int) Math.min(ScanCursor.BLOCK_ROW_COUNT, file.getRowCount())];
+    ids = new int[(int) Math.min(BlockCursor.BLOCK_ROW_COUNT, file.getRowCount())];
     levels = new int[ids.length];
   }
 
@@ -89,20 +92,39 @@ final class ColumnReader implements AutoCloseable {
     return column.isString() && labelIndexes == null;
   }
 
-  Values getValues() {
+  @Override
+  public Values getValues() {
     return isDictionaryBlock ? requireNonNullElse(labelIndexes, dictionary) : blockValues;
   }
 
-  int[] getIndexes() {
+  /** Requires {@link #decodeIndexes}. */
+  @Override
+  public int[] getIndexes() {
+    if (pendingIdCount > 0) {
+      throw new IllegalStateException("decodeIndexes was not called for the block");
+    }
     return indexes;
   }
 
-  boolean hasInlineAsciiDictionary() {
+  @Override
+  public boolean hasInlineAsciiDictionary() {
     return isDictionaryBlock && isDictionaryInlineAscii;
   }
 
-  boolean hasNulls() {
+  @Override
+  public boolean hasNulls() {
     return hasNulls;
+  }
+
+  /** Returns the file offset of the block's dictionary, or -1 if the block has none. */
+  long getBlockDictionaryOffset() {
+    return isDictionaryBlock ? dictionaryOffset : -1;
+  }
+
+  /** Returns whether the page that {@link #seekPage} found has a dictionary that is not loaded. */
+  boolean needsOtherDictionary() {
+    Page dictionaryPage = pages.get(pageIndex).dictionary();
+    return dictionaryPage != null && dictionaryPage.bodyOffset() != dictionaryOffset;
   }
 
   /** Moves forward to the page that holds {@code row}, and returns the row at which it ends. */
@@ -113,19 +135,35 @@ final class ColumnReader implements AutoCloseable {
     return pages.get(pageIndex).getEndRow();
   }
 
-  /**
-   * Decodes rows of the page that {@link #seekPage} found. Only the first {@code selectedCount} of
-   * the ascending {@code selectedRows} are sure to get an index.
-   */
-  void loadBlock(long firstRow, int rowCount, int[] selectedRows, int selectedCount)
-      throws IOException {
+  /** Decodes rows of the page that {@link #seekPage} found, except for their dictionary ids. */
+  void loadBlock(long firstRow, int rowCount) throws IOException {
     if (openPageIndex != pageIndex) {
       openPage();
     }
     while (nextRow < firstRow) {
-      decodeRows((int) Math.min(ids.length, firstRow - nextRow), selectedRows, 0);
+      decodeRows((int) Math.min(ids.length, firstRow - nextRow));
     }
-    decodeRows(rowCount, selectedRows, selectedCount);
+    decodeRows(rowCount);
+  }
+
+  /**
+   * Gives an index to the first {@code selectedCount} of the ascending {@code selectedRows}. A
+   * later call for the same block must not select other rows.
+   */
+  void decodeIndexes(int[] selectedRows, int selectedCount) throws IOException {
+    int count = pendingIdCount;
+    if (count == 0) {
+      return;
+    }
+    pendingIdCount = 0;
+    HybridDecoder decoder = requireNonNull(idDecoder);
+    int maximum = dictionary.getCount() - 1;
+    if (2 * selectedCount >= count) {
+      decoder.readValues(ids, count);
+      checkIds(ids, count, maximum);
+    } else if (!decoder.readSelectedValues(ids, count, selectedRows, selectedCount, maximum)) {
+      throw createIdException(maximum);
+    }
   }
 
   private void openPage() throws IOException {
@@ -155,6 +193,7 @@ final class ColumnReader implements AutoCloseable {
     }
     levelDecoder = column.isOptional() ? new HybridDecoder(levelInput, 1) : null;
     idDecoder = null;
+    pendingIdCount = 0;
     valueDecoder = null;
   }
 
@@ -214,7 +253,8 @@ final class ColumnReader implements AutoCloseable {
     }
   }
 
-  private void decodeRows(int rowCount, int[] selectedRows, int selectedCount) throws IOException {
+  private void decodeRows(int rowCount) throws IOException {
+    decodeIndexes(BlockCursor.ALL_ROWS, 0);
     nextRow += rowCount;
     input.discardConsumedBytes();
     int valueCount = rowCount;
@@ -226,22 +266,17 @@ final class ColumnReader implements AutoCloseable {
       openValues();
     }
     isDictionaryBlock = idDecoder != null;
-    if (idDecoder != null && valueCount == rowCount && 2 * selectedCount < rowCount) {
-      int maximum = dictionary.getCount() - 1;
-      if (!idDecoder.readSelectedValues(ids, rowCount, selectedRows, selectedCount, maximum)) {
-        throw createIdException(maximum);
-      }
-    } else if (idDecoder != null) {
-      idDecoder.readValues(ids, valueCount);
-      checkIds(ids, valueCount, dictionary.getCount() - 1);
+    if (idDecoder != null) {
+      pendingIdCount = valueCount;
     } else if (valueDecoder != null) {
       valueDecoder.readValues(blockValues, valueCount);
     } else {
       blockValues.resetValues(0);
     }
-    indexes = isDictionaryBlock ? ids : ScanCursor.ALL_ROWS;
+    indexes = isDictionaryBlock ? ids : BlockCursor.ALL_ROWS;
     hasNulls = valueCount < rowCount;
     if (hasNulls) {
+      decodeIndexes(BlockCursor.ALL_ROWS, valueCount);
       insertNulls(rowCount);
     }
   }
@@ -284,9 +319,10 @@ final class ColumnReader implements AutoCloseable {
    * Returns how many of the first {@code count} of {@code rows} pass the filters. Unless all do, it
    * copies those to {@code target}, which may be {@code rows}.
    */
-  int filterRows(int[] rows, int count, int[] target) {
+  int filterRows(int[] rows, int count, int[] target) throws IOException {
     int passedCount = count;
     if (isDictionaryBlock && (hasNulls || filter.rejectsIds())) {
+      decodeIndexes(rows, count);
       passedCount = filter.selectIds(indexes, rows, count, target);
     } else if (!isDictionaryBlock && filter.rejectsValues()) {
       passedCount = filter.selectValues(blockValues, indexes, rows, count, target);

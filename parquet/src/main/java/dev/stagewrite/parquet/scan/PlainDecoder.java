@@ -8,7 +8,6 @@ import org.apache.parquet.format.Type;
 /** Decodes the plain encoding of every type but BOOLEAN. */
 final class PlainDecoder implements ValueDecoder {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
-  private static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
 
   private final ScanColumn column;
   private final PageInput input;
@@ -105,7 +104,7 @@ final class PlainDecoder implements ValueDecoder {
       long nanoseconds = PageInput.getLong(bytes, offset + 12 * index);
       long day = (PageInput.getLong(bytes, offset + 12 * index + 4) >>> 32) - JULIAN_DAY_OF_EPOCH;
       words[index] =
-          Math.addExact(Math.multiplyExact(day, MICROSECONDS_PER_DAY), nanoseconds / 1000);
+          Math.addExact(Math.multiplyExact(day, ScanTerm.MICROSECONDS_PER_DAY), nanoseconds / 1000);
     }
   }
 

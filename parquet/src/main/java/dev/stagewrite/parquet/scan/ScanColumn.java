@@ -25,6 +25,22 @@ record ScanColumn(SchemaElement element, DuckDBColumnType type) {
         .map(type -> new ScanColumn(element, type));
   }
 
+  /** Returns a column of a scan's result that no file stores. */
+  static ScanColumn ofResult(SqlType.Field field) {
+    SqlType sqlType = field.type();
+    SchemaElement element =
+        new SchemaElement(field.name())
+            .setType(sqlType.equals(SqlType.VARCHAR) ? Type.BYTE_ARRAY : Type.INT64);
+    if (sqlType.getKind() == SqlType.Kind.DECIMAL) {
+      element.setPrecision(sqlType.getPrecision()).setScale(sqlType.getScale());
+    }
+    return new ScanColumn(
+        element,
+        sqlType.equals(SqlType.TIMESTAMPTZ)
+            ? DuckDBColumnType.TIMESTAMP_WITH_TIME_ZONE
+            : DuckDBColumnType.valueOf(sqlType.getKind().name()));
+  }
+
   private static @Nullable DuckDBColumnType findType(SchemaElement element) {
     Type physical = element.getType();
     LogicalType logical = element.getLogicalType();

@@ -180,7 +180,7 @@ public final class ScanFile {
    * Each row of a block has an id, a definition level, a decoded value and a copy for the vector.
    */
   private long estimateBlockBytes(ScanColumn column) {
-    return Math.min(rowCount, ScanCursor.BLOCK_ROW_COUNT)
+    return Math.min(rowCount, BlockCursor.BLOCK_ROW_COUNT)
         * (2L * Integer.BYTES + 2L * Math.max(Long.BYTES, column.getVectorBytes()));
   }
 
@@ -189,7 +189,7 @@ public final class ScanFile {
     long blockCount =
         page.getEncoding() == Encoding.BYTE_STREAM_SPLIT
             ? 1
-            : Math.max(1, page.getRowCount() / ScanCursor.BLOCK_ROW_COUNT);
+            : Math.max(1, page.getRowCount() / BlockCursor.BLOCK_ROW_COUNT);
     long lengthBytes =
         page.getEncoding() == Encoding.DELTA_LENGTH_BYTE_ARRAY ? 8L * page.getRowCount() : 0;
     PageHeader dictionary = page.dictionary() == null ? null : page.dictionary().header();
@@ -244,6 +244,10 @@ public final class ScanFile {
 
   List<ScanColumn> getColumns() {
     return columns;
+  }
+
+  int findColumnIndex(String name) {
+    return columns.stream().map(ScanColumn::getName).toList().indexOf(name);
   }
 
   List<Page> getPages(int columnIndex) {

@@ -33,19 +33,20 @@ public final class ScanFunction implements AutoCloseable {
 
   private final Engine engine;
   private final PageDecompressor decompressor = new PageDecompressor();
-  private final List<ScanCursor> cursors = new ArrayList<>();
-  private @Nullable ScanFile file;
+  private final List<ChunkCursor> cursors = new ArrayList<>();
+  private @Nullable Scan scan;
   private @Nullable DuckDBLogicalType enumType;
-  private Map<String, ValueSet> filters = Map.of();
 
   /** DuckDB passes on only the text of an exception, and calls every one invalid input. */
   private @Nullable StagewriteException failure;
+
+  private record Scan(Signature signature, long rowCount, Callable<ChunkCursor> cursorFactory) {}
 
   /** Registers the function in {@code engine}. */
   public ScanFunction(Engine engine) {
     this.engine = engine;
     try {
-      new Callbacks().registerFunction(engine.getConnection(), NAME, ScanCursor.class);
+      new Callbacks().registerFunction(engine.getConnection(), NAME, ChunkCursor.class);
     } catch (SQLException e) {
       throw Engine.toException(e);
     }
@@ -57,10 +58,28 @@ public final class ScanFunction implements AutoCloseable {
    */
   public void runWithFile(
       ScanFile scannedFile, Map<String, ValueSet> rowFilters, Runnable statements) {
-    file = scannedFile;
-    filters = rowFilters;
+    runWithScan(
+        new Scan(
+            scannedFile.getSignature(),
+            scannedFile.getRowCount(),
+            () -> new ScanCursor(scannedFile, rowFilters, decompressor)),
+        statements);
+  }
+
+  /** Runs {@code statements}, in which the function returns the groups of {@code request}. */
+  public void runWithGroups(AggregationRequest request, Runnable statements) {
+    runWithScan(
+        new Scan(
+            request.getSignature(),
+            request.scan().file().getRowCount(),
+            () -> new AggregatingCursor(request, decompressor)),
+        statements);
+  }
+
+  private void runWithScan(Scan currentScan, Runnable statements) {
+    scan = currentScan;
     failure = null;
-    List<String> labels = scannedFile.getEnumColumns().labels();
+    List<String> labels = currentScan.signature().enumColumns().labels();
     try (DuckDBLogicalType type =
         labels.isEmpty() ? null : LogicalTypes.createType(engine, Sql.formatEnumType(labels))) {
       enumType = type;
@@ -68,7 +87,7 @@ public final class ScanFunction implements AutoCloseable {
     } catch (StagewriteException e) {
       throw failure == null ? e : failure;
     } finally {
-      file = null;
+      scan = null;
       enumType = null;
       closeCursors();
     }
@@ -101,12 +120,12 @@ public final class ScanFunction implements AutoCloseable {
     }
   }
 
-  private final class Callbacks implements StagewriteTableFunction<Signature, ScanCursor> {
+  private final class Callbacks implements StagewriteTableFunction<Signature, ChunkCursor> {
     @Override
     public Signature bind(DuckDBTableFunctionBindInfo info) throws SQLException {
-      ScanFile boundFile = requireNonNull(file);
-      for (ScanColumn column : boundFile.getColumns()) {
-        if (boundFile.getEnumColumns().names().contains(column.getName())) {
+      Scan boundScan = requireNonNull(scan);
+      for (ScanColumn column : boundScan.signature().columns()) {
+        if (boundScan.signature().enumColumns().names().contains(column.getName())) {
           info.addResultColumn(column.getName(), requireNonNull(enumType));
         } else {
           try (DuckDBLogicalType type = column.createLogicalType()) {
@@ -114,26 +133,26 @@ public final class ScanFunction implements AutoCloseable {
           }
         }
       }
-      info.setCardinality(boundFile.getRowCount(), false);
-      return boundFile.getSignature();
+      info.setCardinality(boundScan.rowCount(), false);
+      return boundScan.signature();
     }
 
     @Override
-    public ScanCursor init(DuckDBTableFunctionInitInfo info) {
+    public ChunkCursor init(DuckDBTableFunctionInitInfo info) {
       return recordFailure(
           () -> {
-            ScanFile scannedFile = requireNonNull(file);
-            if (!scannedFile.getSignature().equals(info.getBindData())) {
+            Scan currentScan = requireNonNull(scan);
+            if (!currentScan.signature().equals(info.getBindData())) {
               throw new IllegalStateException("The query was prepared for other columns");
             }
-            ScanCursor cursor = new ScanCursor(scannedFile, filters, decompressor);
+            ChunkCursor cursor = currentScan.cursorFactory().call();
             cursors.add(cursor);
             return cursor;
           });
     }
 
     @Override
-    public int fillChunk(ScanCursor cursor, ByteBuffer chunk) {
+    public int fillChunk(ChunkCursor cursor, ByteBuffer chunk) {
       return recordFailure(
           () ->
               cursor.readChunk(

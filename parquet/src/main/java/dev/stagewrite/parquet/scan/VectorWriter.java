@@ -17,58 +17,36 @@ final class VectorWriter implements AutoCloseable {
   private boolean hasNulls;
   private boolean hasFlushedNulls;
 
-  VectorWriter(ColumnReader reader, int capacity) {
-    widthBytes = reader.getVectorBytes();
+  VectorWriter(int widthBytes, boolean isString, int capacity) {
+    this.widthBytes = widthBytes;
     words = new long[widthBytes == 16 ? 2 * capacity : capacity];
     bytes = new byte[widthBytes == 1 ? capacity : 0];
     validity = new long[(capacity + 63) / 64];
-    strings = reader.returnsStrings() ? new StringHeap(capacity) : null;
+    strings = isString ? new StringHeap(capacity) : null;
   }
 
   long getStringSizeBytes() {
     return strings == null ? 0 : strings.getSizeBytes();
   }
 
-  /** Appends the {@code count} rows from {@code rows[start]} of the reader's block. */
-  void appendRows(ColumnReader reader, int[] rows, int start, int count) throws IOException {
-    Values values = reader.getValues();
-    int[] indexes = reader.getIndexes();
+  /** Appends the {@code count} rows from {@code rows[start]} of {@code block}. */
+  void appendRows(ColumnBlock block, int[] rows, int start, int count) throws IOException {
+    Values values = block.getValues();
+    int[] indexes = block.getIndexes();
     if (widthBytes == 16) {
       gatherPairs(values.getWords(), indexes, rows, start, count);
-    } else if (indexes != ScanCursor.ALL_ROWS && rows == ScanCursor.ALL_ROWS) {
-      gatherWords(values.getWords(), indexes, start, count);
-    } else if (indexes != ScanCursor.ALL_ROWS) {
-      gatherWords(values.getWords(), indexes, rows, start, count);
-    } else if (rows != ScanCursor.ALL_ROWS) {
-      gatherWords(values.getWords(), rows, start, count);
     } else {
-      System.arraycopy(values.getWords(), start, words, rowCount, count);
+      WordLoops.gatherWords(values.getWords(), indexes, rows, start, count, words, rowCount);
     }
     if (strings != null
-        && !reader.hasInlineAsciiDictionary()
+        && !block.hasInlineAsciiDictionary()
         && !StringHeap.isInlineAscii(words, rowCount, rowCount + count)) {
       strings.addStrings(values, indexes, rows, start, count, words, rowCount);
     }
-    if (reader.hasNulls()) {
+    if (block.hasNulls()) {
       markNulls(values.getCount(), indexes, rows, start, count);
     }
     rowCount += count;
-  }
-
-  private void gatherWords(long[] source, int[] indexes, int[] rows, int start, int count) {
-    long[] target = words;
-    int firstRow = rowCount;
-    for (int position = 0; position < count; position++) {
-      target[firstRow + position] = source[indexes[rows[start + position]]];
-    }
-  }
-
-  private void gatherWords(long[] source, int[] rows, int start, int count) {
-    long[] target = words;
-    int firstRow = rowCount;
-    for (int position = 0; position < count; position++) {
-      target[firstRow + position] = source[rows[start + position]];
-    }
   }
 
   private void gatherPairs(long[] source, int[] indexes, int[] rows, int start, int count) {

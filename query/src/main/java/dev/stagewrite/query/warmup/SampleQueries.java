@@ -14,6 +14,7 @@ final class SampleQueries implements AutoCloseable {
       List.of(
           "SELECT f.*, amount * rate AS charge FROM facts f JOIN kinds USING (kind) WHERE quantity < 20 AND kind <> 'kind 3'",
           "SELECT parent_id, kind, sum(amount) AS total, avg(weight) AS mean, max(day) AS last_day FROM facts WHERE day BETWEEN DATE '2020-02-01' AND DATE '2020-08-01' GROUP BY ALL ORDER BY total DESC LIMIT 100",
+          "SELECT kind, created_at::DATE AS created_on, count(*) FILTER (WHERE quantity < 9) AS small_count, sum(amount * quantity) AS total, max(created_at) AS latest FROM facts WHERE id > quantity GROUP BY ALL",
           "FROM facts WHERE id IN (SELECT parent_id FROM facts WHERE note LIKE '%1%') QUALIFY row_number() OVER (PARTITION BY parent_id ORDER BY created_at) = 1");
 
   private static final int FILE_COUNT = 4;
