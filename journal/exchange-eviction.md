@@ -18,11 +18,12 @@ Both need one operation: copy an object to the store, and let readers find it.
 | The key follows from the name: the object's name and `.cached` | Chosen. That is already the name of a stored object whose cached copy is on this worker, so an upload turns one existing kind of object into another. |
 
 A reader whose worker lacks the file, or refuses the connection, tries that key. It does not once the coordinator has declared the worker lost,
-because every process would then send one failing request for each object of a killed worker. So a draining worker reports its uploads, and the
-coordinator announces them as replacements before it announces the loss. A successor lists the stage's prefix; a stale listing costs a recomputation.
+because every process would then send one failing request for each object of a killed worker. So a worker reports its uploads, and the
+announcement of its loss says that it has some. A successor lists the stage's prefix; a stale listing costs a recomputation.
 Readers verify the record's checksums on every copy, so rule 13 is unchanged.
 
-Evictions are reported only by a drain. If the worker is killed, its evicted objects are recomputed although the store has them.
+At first each upload was announced as a replacement, and only a drain reported them. In a simulation, 300 of 600 workers leaving at once then cost 4.3 million
+announcements, about 1 GB from the coordinator. An upload now costs the other workers nothing, so evictions are reported too, every second.
 
 ## Disk reservations
 

@@ -193,6 +193,7 @@ public final class BatchRunner implements AutoCloseable {
                 stages.readDecision(stageIndex),
                 stages.readBatch(batchIndex, storedInput),
                 stages.readBatchCount(stageIndex) == 1,
+                stages.readsSingleCopies(stageIndex),
                 lostRecord));
     if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
       throw StagewriteException.of(

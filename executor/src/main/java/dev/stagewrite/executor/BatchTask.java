@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What one attempt has to do.
  *
  * @param isOnlyBatch whether the stage has no other batch
+ * @param readsSingleCopies whether it reads a divided exchange that a worker's loss can destroy
  * @param lostRecord the batch's record, if the attempt is to replace the exchange data that it
  *     names
  */
@@ -22,6 +23,7 @@ record BatchTask(
     StageDecision decision,
     BatchDescription description,
     boolean isOnlyBatch,
+    boolean readsSingleCopies,
     @Nullable Fragment lostRecord) {
   StagePlan getStage() {
     return decision.plan();

@@ -152,9 +152,13 @@ final class ExchangeUpload implements BatchSink {
   /**
    * Only the first replacement of a lost worker's object has a single copy. Others are replicated,
    * which ends the recomputation under heavy preemption, and on workers that cannot reach each
-   * other.
+   * other. While workers keep being lost, so is an object whose recomputation would need lost
+   * objects itself (journal/steady-losses.md).
    */
   private boolean allowsSingleCopy() {
+    if (task.readsSingleCopies() && job.getTable().getEnvironment().exchange().expectsLosses()) {
+      return false;
+    }
     Fragment lostRecord = task.lostRecord();
     return task.getStage().reproducibility() != Reproducibility.NONE
         && (lostRecord == null

@@ -103,6 +103,14 @@ public final class JobStages {
         : producerStage;
   }
 
+  /** Returns whether a stage divides an exchange that is neither merged nor always replicated. */
+  public boolean readsSingleCopies(int stageIndex) {
+    return readDecision(stageIndex).plan().listExchanges().stream()
+        .filter(source -> source.mode() != ReadMode.WHOLE)
+        .map(source -> plan.stages().get(resolveProducer(source.producerStage())))
+        .anyMatch(producer -> producer.reproducibility() != Reproducibility.NONE);
+  }
+
   /**
    * Returns what a batch reads.
    *

@@ -119,6 +119,11 @@ public final class ModelledCluster implements JobListener {
     return stages.get(batchIndex >> STAGE_INDEX_BITS);
   }
 
+  boolean readsSingleCopies(ModelledStage stage) {
+    return stage.sources().stream()
+        .anyMatch(source -> stages.get(source).kind() == ModelledStage.Kind.DIRECT);
+  }
+
   /** Returns whether an object of a batch may still be read, also by a recomputation. */
   boolean isUnreleased(int batchIndex) {
     return isUnreleasedStage(batchIndex >> STAGE_INDEX_BITS);

@@ -8,6 +8,8 @@ import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.exchange.CachedCopy;
+import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.Fragment;
@@ -61,6 +63,7 @@ public final class ModelledWorker {
   private final List<WorkerMessage.Report> reports = new ArrayList<>();
   private final List<Location> storedObjects = new ArrayList<>();
   private double slowdown = 1;
+  private long lostWorkerCount;
   private boolean isDraining;
   private boolean hasExited;
 
@@ -146,6 +149,8 @@ public final class ModelledWorker {
 
   private void applyMessage(CoordinatorMessage message) {
     if (message.lossUpdate() != null) {
+      Optional.ofNullable(message.lossUpdate().lostInstanceIds())
+          .ifPresent(ids -> lostWorkerCount = LossUpdate.countAbruptLosses(ids));
       cluster.announcementCount += message.lossUpdate().replacements().size();
     }
     for (Assignment assignment : message.assignments()) {
@@ -242,6 +247,8 @@ public final class ModelledWorker {
     boolean isLocal =
         stage.kind() == ModelledStage.Kind.DIRECT
             && !isDraining
+            && !(lostWorkerCount >= ExchangeStorage.REPEATED_LOSS_COUNT
+                && cluster.readsSingleCopies(stage))
             && !(isRecovery && cluster.replacedIndexes.get(index));
     computed.add(
         new WorkerMessage.Computed(

@@ -5,6 +5,7 @@ import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
+import dev.stagewrite.cluster.worker.EvictionReporter;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerDrain;
 import dev.stagewrite.cluster.worker.WorkerSettings;
@@ -113,6 +114,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 settings)
             : new Worker(settings, exchange, defaultVariables);
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
+    EvictionReporter evictions = new EvictionReporter(worker, exchangeServer.getDirectory());
     LoggerFactory.getLogger(WorkerCommand.class)
         .info(
             "Listening on {}:{} with slotCount={}",
@@ -121,6 +123,7 @@ public final class WorkerCommand implements Callable<Integer> {
             slotCount);
     ListenOptions.runUntilTerminated(
         () -> {
+          evictions.close();
           new WorkerDrain(worker, new ExchangeEvictor(environment, exchangeServer.getDirectory()))
               .drainWorker(timeout);
           server.close();

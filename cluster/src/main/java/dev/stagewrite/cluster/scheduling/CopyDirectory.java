@@ -6,13 +6,14 @@ import dev.stagewrite.core.exchange.CachedCopy;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.storage.Location;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The workers that hold the current copies of one job's exchange objects. */
 final class CopyDirectory {
@@ -25,6 +26,7 @@ final class CopyDirectory {
   private final Map<String, Map<Integer, Integer>> objectsByHolder = new HashMap<>();
 
   private final Map<Integer, Replacement> replacementByBatch = new HashMap<>();
+  private final Set<String> uploaders = new HashSet<>();
 
   /** Takes the location in a batch's record, unless that object has been replaced. */
   void addRecordedCopy(int batchIndex, Location location) {
@@ -61,28 +63,27 @@ final class CopyDirectory {
             });
   }
 
-  /** Returns a replacement for each current object of {@code holder} that is among the uploads. */
-  List<Replacement> matchUploads(String holder, List<Location> storedLocations) {
+  /** Forgets the current objects of {@code holder} that are among the uploads. */
+  void removeUploads(String holder, List<Location> storedLocations) {
     Map<Integer, Integer> hashByBatch = objectsByHolder.getOrDefault(holder, Map.of());
     if (hashByBatch.isEmpty()) {
-      return List.of();
+      return;
     }
-    Map<Integer, Location> uploadByHash = new HashMap<>();
-    for (Location stored : storedLocations) {
-      CachedCopy.findLocation(stored)
-          .ifPresent(local -> uploadByHash.put(local.uri().hashCode(), stored));
+    Set<Integer> uploadedHashes =
+        storedLocations.stream()
+            .flatMap(stored -> CachedCopy.findLocation(stored).stream())
+            .map(local -> local.uri().hashCode())
+            .collect(Collectors.toSet());
+    for (int index : List.copyOf(hashByBatch.keySet())) {
+      if (uploadedHashes.contains(hashByBatch.get(index))) {
+        removeCopy(index);
+        uploaders.add(holder);
+      }
     }
-    List<Replacement> replacements = new ArrayList<>();
-    hashByBatch.forEach(
-        (index, hash) -> {
-          Location stored = uploadByHash.get(hash);
-          Replacement previous = replacementByBatch.get(index);
-          if (stored != null) {
-            replacements.add(
-                new Replacement(index, stored, previous == null || previous.hasRecordedSegments()));
-          }
-        });
-    return replacements;
+  }
+
+  boolean hasUploads(String holder) {
+    return uploaders.contains(holder);
   }
 
   boolean hasReplacement(int batchIndex) {

@@ -35,8 +35,10 @@ final class JobRecovery {
   /** Batches that could not be reproduced. Only a consumer's report makes them run again. */
   private final Set<Integer> abandonedIndexes = new HashSet<>();
 
-  private final Map<Integer, WorkerSession> workerByBlockedBatch = new HashMap<>();
+  private final Map<Integer, BlockedInput> blockedInputs = new HashMap<>();
   private final Map<Integer, WorkerSession> workerByUnblockedBatch = new TreeMap<>();
+
+  private record BlockedInput(WorkerSession worker, long sizeBytes) {}
 
   JobRecovery(JobSchedule job) {
     this.job = job;
@@ -112,8 +114,11 @@ final class JobRecovery {
     }
     if (!isBlocked(consumerIndex)) {
       workerByUnblockedBatch.put(consumerIndex, consumer.worker);
-    } else if (workerByBlockedBatch.putIfAbsent(consumerIndex, consumer.worker) == null) {
-      job.getStage(consumerIndex).addBlockedCount(consumer.worker, 1);
+    } else if (!blockedInputs.containsKey(consumerIndex)) {
+      BlockedInput input =
+          new BlockedInput(consumer.worker, StageSchedule.getBlockedBytes(consumer));
+      blockedInputs.put(consumerIndex, input);
+      job.getStage(consumerIndex).addBlockedBytes(input.worker(), input.sizeBytes());
     }
   }
 
@@ -137,9 +142,9 @@ final class JobRecovery {
     job.getStage(lostIndex).markStaged(lostIndex, false);
     queuedIndexes.remove(lostIndex);
     for (int consumerIndex : losses.removeLoss(lostIndex, wasRecomputed, nowNanos)) {
-      WorkerSession worker = requireNonNull(workerByBlockedBatch.remove(consumerIndex));
-      job.getStage(consumerIndex).addBlockedCount(worker, -1);
-      workerByUnblockedBatch.put(consumerIndex, worker);
+      BlockedInput input = requireNonNull(blockedInputs.remove(consumerIndex));
+      job.getStage(consumerIndex).addBlockedBytes(input.worker(), -input.sizeBytes());
+      workerByUnblockedBatch.put(consumerIndex, input.worker());
       job.queueBatch(consumerIndex);
     }
   }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,7 @@ final class LossMonitor {
   private final Set<String> expectedHolders = new HashSet<>();
 
   private Set<String> lostHolders = Set.of();
+  private Set<String> announcedIds = Set.of();
   private long termNanos;
   private long nextUpdateNanos;
 
@@ -51,7 +54,7 @@ final class LossMonitor {
     Optional.ofNullable(worker.instanceId).ifPresent(this::expectHolder);
     worker.enqueueLossUpdate(
         new LossUpdate(
-            lostHolders,
+            announcedIds,
             dispatcher.jobs.stream()
                 .flatMap(job -> job.recovery.copies.listReplacements().stream())
                 .toList()));
@@ -76,13 +79,14 @@ final class LossMonitor {
     dispatcher.workers.forEach(worker -> worker.enqueueLossUpdate(update));
   }
 
-  /** Replaces the objects that a worker has uploaded, so that its exit does not lose them. */
+  /**
+   * Keeps a worker's exit from losing the objects that it has uploaded. Their keys follow from
+   * their names, so the other workers learn only that it has uploads.
+   */
   void addStoredObjects(WorkerSession worker, List<Location> storedLocations) {
     if (worker.instanceId != null && !storedLocations.isEmpty()) {
       for (JobSchedule job : dispatcher.jobs) {
-        job.recovery.copies.matchUploads(worker.instanceId, storedLocations).stream()
-            .filter(replacement -> !job.isMissing(replacement.batchIndex()))
-            .forEach(replacement -> addReplacement(job, replacement));
+        job.recovery.copies.removeUploads(worker.instanceId, storedLocations);
       }
     }
   }
@@ -116,8 +120,9 @@ final class LossMonitor {
             .forEach(index -> cancelRecovery(job, index, nowNanos));
       }
       lostHolders = Set.copyOf(absentHolders);
+      announcedIds = addUploadMarks(lostHolders);
       dispatcher.workers.forEach(
-          worker -> worker.enqueueLossUpdate(new LossUpdate(lostHolders, List.of())));
+          worker -> worker.enqueueLossUpdate(new LossUpdate(announcedIds, List.of())));
     } else if (termNanos < nextUpdateNanos) {
       return;
     }
@@ -126,6 +131,18 @@ final class LossMonitor {
       job.recovery.updateLosses(lostHolders).forEach(index -> cancelRecovery(job, index, nowNanos));
     }
     dispatcher.sendLossUpdates();
+  }
+
+  private Set<String> addUploadMarks(Set<String> holders) {
+    return Stream.concat(
+            holders.stream(),
+            holders.stream()
+                .filter(
+                    holder ->
+                        dispatcher.jobs.stream()
+                            .anyMatch(job -> job.recovery.copies.hasUploads(holder)))
+                .map(LossUpdate::markUploads))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private Set<String> findAbsentHolders() {

@@ -10,15 +10,24 @@ final class StageSchedule {
   /** How far beyond the last batch known to be staged a resumed job looks for records. */
   private static final int LOOKUP_MARGIN = 4096;
 
+  /**
+   * A batch needs only what was lost before its fetch. Under steady losses, a slot that waited with
+   * one batch at a time would wait for a recomputation before each (journal/steady-losses.md).
+   */
+  private static final long BLOCKED_BYTES_PER_SLOT = 400_000_000;
+
+  /** Bounds the failed attempts of small batches. */
+  private static final int BLOCKED_BATCHES_PER_SLOT = 8;
+
   final int stageIndex;
   final boolean isPublished;
   final BatchInputs inputs;
   final BatchTimings timings = new BatchTimings();
 
   /**
-   * The number of its batches that wait for lost data, by the worker that keeps their other input.
+   * The size of its batches that wait for lost data, by the worker that keeps their other input.
    */
-  private final Map<WorkerSession, Integer> blockedCounts = new HashMap<>();
+  private final Map<WorkerSession, Long> blockedBytes = new HashMap<>();
 
   private final int firstBatchIndex;
   private final int endOffset;
@@ -89,16 +98,24 @@ final class StageSchedule {
     return offset >= 0 && offset < endIndex - firstBatchIndex;
   }
 
-  void addBlockedCount(WorkerSession worker, int increment) {
-    if (blockedCounts.merge(worker, increment, Integer::sum) == 0) {
-      blockedCounts.remove(worker);
+  /**
+   * Returns what the input that a blocked attempt has fetched counts towards its worker's limit.
+   */
+  static long getBlockedBytes(Delivery attempt) {
+    Long sizeBytes = attempt.inputSizeBytes;
+    return sizeBytes == null
+        ? BLOCKED_BYTES_PER_SLOT
+        : Math.max(sizeBytes, BLOCKED_BYTES_PER_SLOT / BLOCKED_BATCHES_PER_SLOT);
+  }
+
+  void addBlockedBytes(WorkerSession worker, long incrementBytes) {
+    if (blockedBytes.merge(worker, incrementBytes, Long::sum) == 0) {
+      blockedBytes.remove(worker);
     }
   }
 
-  /**
-   * Returns whether a worker keeps enough incomplete inputs to fill its slots after the recovery.
-   */
+  /** Returns whether a worker keeps as many incomplete inputs as it may. */
   boolean isBlockedOn(WorkerSession worker) {
-    return blockedCounts.getOrDefault(worker, 0) >= worker.slotCount;
+    return blockedBytes.getOrDefault(worker, 0L) >= worker.slotCount * BLOCKED_BYTES_PER_SLOT;
   }
 }

@@ -12,11 +12,13 @@ import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.cluster.worker.EvictionReporter;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerDrain;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
@@ -51,6 +53,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose exchange data is on the disks of two workers. */
@@ -59,6 +62,8 @@ class WorkerExchangeTest {
 
   private final List<ExchangeServer> servers = new ArrayList<>();
   private final List<WorkerDrain> drains = new ArrayList<>();
+  private final List<EvictionReporter> reporters = new ArrayList<>();
+  private final List<ExchangeStorage> storages = new ArrayList<>();
   private Coordinator coordinator;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final Set<Location> storedExchangeObjects = ConcurrentHashMap.newKeySet();
@@ -66,6 +71,8 @@ class WorkerExchangeTest {
       ConcurrentHashMap.newKeySet();
   private volatile boolean hasReadFromStore;
   private String amountSql = "amount";
+  private String eventsSql = "events";
+  private long batchSizeBytes = 300_000;
   private volatile int interceptedStageIndex = 1;
   private volatile Runnable beforeSecondStage = () -> {};
   @TempDir private Path directory;
@@ -182,9 +189,10 @@ class WorkerExchangeTest {
     assertThat(progress.replayCountsByCause()).doesNotContainKey(ReplayCause.RECOVERY);
   }
 
-  @Test
-  void readsEvictedObjectsFromTheStore() throws Exception {
-    startWorker(ClusterFixture.TOKEN);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsEvictedObjectsFromTheStore(boolean isWorkerKilled) throws Exception {
+    WorkerServer connection = startWorker(ClusterFixture.TOKEN);
     startWorker(ClusterFixture.TOKEN);
     beforeSecondStage =
         () -> {
@@ -193,12 +201,41 @@ class WorkerExchangeTest {
             new ExchangeEvictor(cluster.getEnvironment(), server.getDirectory()).evictObjects();
           }
           assertThat(sumDiskBytes()).isLessThan(10_000);
+          if (isWorkerKilled) {
+            reporters.get(0).reportEvictions();
+            connection.close();
+            servers.get(0).close();
+          }
         };
 
     JobProgress progress = runJob();
 
     assertThat(hintOperations).isEmpty();
     assertThat(progress.replayCountsByCause()).doesNotContainKey(ReplayCause.RECOVERY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "a a.cached b, false", "a b, true"})
+  void repeatedLossesReplicateOnlyTheSecondExchange(String lostIds, boolean isReplicated)
+      throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    eventsSql = "(SELECT a.id, b.amount FROM events a JOIN events b ON a.amount = b.amount)";
+    batchSizeBytes = 700_000;
+    interceptedStageIndex = 2;
+    beforeSecondStage =
+        () ->
+            storages.forEach(
+                storage ->
+                    storage.applyUpdate(new LossUpdate(Set.of(lostIds.split(" ", -1)), List.of())));
+
+    runJob();
+
+    assertThat(
+            storedExchangeObjects.stream()
+                .map(location -> location.uri().replaceFirst(".*/_exchange/job/(\\d+)-.*", "$1"))
+                .distinct())
+        .containsExactlyElementsOf(isReplicated ? List.of("2") : List.of());
   }
 
   private long sumDiskBytes() {
@@ -275,18 +312,21 @@ class WorkerExchangeTest {
             directory);
     servers.add(server);
     resources.push(server);
+    storages.add(
+        ExchangeStorage.fromVariables(
+            server.toSettings(ExchangeMode.WORKERS),
+            Map.of(
+                "STAGEWRITE_TOKEN",
+                ClusterFixture.TOKEN,
+                "STAGEWRITE_TLS_CA",
+                Objects.toString(certificate, ""))));
     Worker worker =
         new Worker(
-            environment.withExchange(
-                ExchangeStorage.fromVariables(
-                    server.toSettings(ExchangeMode.WORKERS),
-                    Map.of(
-                        "STAGEWRITE_TOKEN",
-                        ClusterFixture.TOKEN,
-                        "STAGEWRITE_TLS_CA",
-                        Objects.toString(certificate, "")))),
+            environment.withExchange(storages.get(storages.size() - 1)),
             new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
     resources.push(worker);
+    reporters.add(new EvictionReporter(worker, server.getDirectory()));
+    resources.push(reporters.get(reporters.size() - 1));
     drains.add(new WorkerDrain(worker, new ExchangeEvictor(environment, server.getDirectory())));
     WorkerServer connection =
         new WorkerServer(
@@ -321,9 +361,12 @@ class WorkerExchangeTest {
             cluster.getWarehouse().resolve("result"),
             "SELECT id FROM (SELECT id, "
                 + amountSql
-                + " AS amount FROM events) GROUP BY id HAVING median(amount) > 0 AND count(*) = "
+                + " AS amount FROM "
+                + eventsSql
+                + ") GROUP BY id HAVING median(amount) > 0 AND count(*) = "
                 + FILE_COUNT,
             Map.of("events", List.of(Location.of(input))))
-        .withBatchSizeBytes(300_000L);
+        .withBatchSizeBytes(batchSizeBytes)
+        .withBroadcastLimitBytes(0L);
   }
 }

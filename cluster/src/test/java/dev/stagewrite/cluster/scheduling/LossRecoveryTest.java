@@ -70,6 +70,34 @@ class LossRecoveryTest extends SchedulerFixture {
   }
 
   @Test
+  void workerKeepsSeveralSmallInputsThatWaitForLostData() {
+    JobSchedule job = addJob(3);
+    List<Integer> lostIndexes = finishStage();
+    disconnectWorker();
+    workers.remove(first);
+    first.connection.closeConnection();
+    openStage(job, 1, 100, 50);
+
+    int blockedCount = 0;
+    for (; second.held.size() > streamRecoveries(second).count(); blockedCount++) {
+      Assignment attempt =
+          second.held.stream().filter(held -> held.batchIndex() >= 100).findFirst().orElseThrow();
+      second.connection.receiveMessage(
+          new WorkerMessage(
+              EPOCH,
+              null,
+              List.of(new WorkerMessage.InputSize(attempt.id(), 100_000_000)),
+              List.of(),
+              List.of(),
+              List.of(),
+              false));
+      reportLoss(second, attempt, lostIndexes, true);
+    }
+
+    assertThat(blockedCount).isEqualTo(4);
+  }
+
+  @Test
   void recomputesOnlyTheProducersOfUnfinishedMergeBatches() {
     JobSchedule job = addJob(6);
     List<Integer> lostIndexes = finishStage();

@@ -22,7 +22,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ public final class ExchangeDirectory {
 
   /** Has a {@link LocalObject} on a line for each complete file, and another for its upload. */
   private static final String LIST_FILE = "objects.txt";
+
+  /** Exists once a stage's directory has an uploaded object. */
+  private static final String UPLOAD_FILE = "uploaded";
 
   private static final String SUSPENSION_FILE = "suspended";
   private static final String DRAIN_FILE = "draining";
@@ -165,6 +170,16 @@ public final class ExchangeDirectory {
     return List.copyOf(objects.values());
   }
 
+  /** Returns the keys of the stored objects of the stages from which one was uploaded. */
+  public Set<Location> listUploads() throws IOException {
+    return listStages().values().stream()
+        .filter(stageDirectory -> Files.exists(stageDirectory.resolve(UPLOAD_FILE)))
+        .flatMap(stageDirectory -> listObjects(stageDirectory).stream())
+        .filter(LocalObject::isStored)
+        .map(object -> CachedCopy.getStoredLocation(object.location()))
+        .collect(Collectors.toSet());
+  }
+
   /** Returns false if the object was evicted or deleted. */
   public boolean hasFile(LocalObject object) {
     return Files.exists(getFile(object.location()));
@@ -181,8 +196,9 @@ public final class ExchangeDirectory {
     store.putObject(CachedCopy.getStoredLocation(object.location()), payload, WriteCondition.NONE);
     try {
       appendObject(new LocalObject(object.location(), true));
+      Files.write(getFile(object.location()).resolveSibling(UPLOAD_FILE), new byte[0]);
     } catch (IOException e) {
-      // Readers find the upload anyway; without the line, a drain does not report it.
+      // Readers find the upload anyway; without the line, the worker does not report it.
       LOGGER.debug("Cannot list the upload of {}: {}", object.location(), e.toString());
     }
     return true;

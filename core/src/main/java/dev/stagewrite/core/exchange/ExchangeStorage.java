@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,9 @@ public final class ExchangeStorage {
    */
   private static final int CACHED_PRODUCER_COUNT = 16;
 
+  /** One loss may be an accident, which is not worth a replicated exchange. */
+  public static final int REPEATED_LOSS_COUNT = 2;
+
   private static final int REPLACEMENT_LIMIT = 100_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeStorage.class);
@@ -80,6 +84,7 @@ public final class ExchangeStorage {
   private final @Nullable Worker worker;
   private final AtomicBoolean isFallingBack = new AtomicBoolean();
   private volatile boolean hasReceivedUpdate;
+  private volatile Set<String> lostInstanceIds = Set.of();
 
   private ExchangeStorage(@Nullable Worker worker) {
     this.worker = worker;
@@ -170,12 +175,16 @@ public final class ExchangeStorage {
   }
 
   /**
-   * Returns where the store has an object if its worker has evicted it. A worker that the
-   * coordinator has declared lost has no such copies beyond the announced ones.
+   * Returns where the store has an object if its worker has uploaded it. It has none of a lost
+   * worker of which the coordinator knows no upload.
    */
   public Optional<Location> findEvictedCopy(Location location) {
     return WorkerObject.findObject(location)
-        .filter(object -> !isDeclaredLost(location))
+        .filter(
+            object ->
+                !isDeclaredLost(location)
+                    || lostInstanceIds.contains(
+                        LossUpdate.markUploads(object.holder().instanceId())))
         .map(object -> CachedCopy.getStoredLocation(location));
   }
 
@@ -198,7 +207,8 @@ public final class ExchangeStorage {
                 replacement);
       }
       if (update.lostInstanceIds() != null) {
-        worker.client().setLostWorkers(update.lostInstanceIds());
+        lostInstanceIds = Set.copyOf(update.lostInstanceIds());
+        worker.client().setLostWorkers(lostInstanceIds);
       }
     }
   }
@@ -225,6 +235,11 @@ public final class ExchangeStorage {
   /** Returns the id that the names of the objects on this worker's disk end with. */
   public Optional<String> findInstanceId() {
     return Optional.ofNullable(worker).map(own -> own.settings().address().instanceId());
+  }
+
+  /** Returns whether the running jobs have lost so many workers that more losses are likely. */
+  public boolean expectsLosses() {
+    return LossUpdate.countAbruptLosses(lostInstanceIds) >= REPEATED_LOSS_COUNT;
   }
 
   /** Returns whether the coordinator has declared the object's worker lost. */
