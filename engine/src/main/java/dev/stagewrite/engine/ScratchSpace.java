@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ScratchSpace implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScratchSpace.class);
-  private static final String PREFIX = "stagewrite-scratch-";
+
+  /** Starts the name of each space. An engine can read the fetched inputs of its whole space. */
+  public static final String PREFIX = "stagewrite-scratch-";
+
   private static final String LOCK_SUFFIX = ".lock";
 
   /**

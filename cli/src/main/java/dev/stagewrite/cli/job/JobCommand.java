@@ -3,7 +3,8 @@ package dev.stagewrite.cli.job;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cli.common.TableOption;
-import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -13,6 +14,8 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.status.JobSummary;
 import dev.stagewrite.core.table.Table;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -36,6 +39,8 @@ import picocli.CommandLine.Mixin;
     })
 public final class JobCommand {
   private record Status(@JsonUnwrapped JobSummary summary, @JsonUnwrapped StageListing listing) {}
+
+  private record Abort(String jobId, JobSummary.Status status) {}
 
   @Command(
       name = "status",
@@ -70,21 +75,35 @@ public final class JobCommand {
         "  stagewrite job abort --table s3://warehouse/invoices --job-id nightly-2027-01-07"
       })
   void abortJob(@Mixin JobOption job, @Mixin OutputOption output) {
+    Optional<CoordinatorClient> cluster = job.findClusterIfRefused();
+    if (cluster.isPresent()) {
+      JobProgress progress = cluster.get().abortJob(job.toKey());
+      refuseCommittedJob(progress.result());
+      Failure failure = progress.failure();
+      if (failure != null && failure.code() != ErrorCode.JOB_ABORTED) {
+        throw failure.toException();
+      }
+      output.printResult(new Abort(job.getJobId(), JobSummary.Status.ABORTED));
+      return;
+    }
     Table table = job.openTable();
     JobStateMachine stateMachine = new JobStateMachine(table, job.getJobId());
     if (stateMachine.findState().isEmpty()) {
       // Only the coordinator knows of a job that is still being planned.
       CoordinatorClient.fromVariables(System.getenv())
-          .ifPresent(client -> client.abortJob(new JobKey(table.getLocation(), job.getJobId())));
+          .ifPresent(client -> client.abortJob(job.toKey()));
     }
-    CommitResult result = stateMachine.abortJob("requested by 'job abort'").result();
+    refuseCommittedJob(stateMachine.abortJob("requested by 'job abort'").result());
+    output.printResult(new JobInspector(table).summarizeJob(job.getJobId()));
+  }
+
+  private static void refuseCommittedJob(@Nullable CommitResult result) {
     if (result != null) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,
           "Job '%s' cannot be aborted: it is committed as version %d. Use 'rollback' to undo it",
-          job.getJobId(),
+          result.jobId(),
           result.version());
     }
-    output.printResult(new JobInspector(table).summarizeJob(job.getJobId()));
   }
 }

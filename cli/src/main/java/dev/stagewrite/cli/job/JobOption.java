@@ -1,6 +1,8 @@
 package dev.stagewrite.cli.job;
 
 import dev.stagewrite.cli.common.TableOption;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
@@ -10,6 +12,8 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.table.Table;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +35,30 @@ final class JobOption {
 
   Table openTable() {
     return table.openTable();
+  }
+
+  /**
+   * Returns the cluster if there is one, and the store refuses this process, as it does a named
+   * user.
+   */
+  Optional<CoordinatorClient> findClusterIfRefused() {
+    return CoordinatorClient.fromVariables(System.getenv()).filter(client -> isRefused());
+  }
+
+  private boolean isRefused() {
+    try {
+      JobStateMachine.findStates(openTable(), List.of(jobId));
+      return false;
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.FAILURE && e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  JobKey toKey() {
+    return new JobKey(table.getLocation(), jobId);
   }
 
   /**

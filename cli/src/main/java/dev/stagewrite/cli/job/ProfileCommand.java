@@ -2,7 +2,6 @@ package dev.stagewrite.cli.job;
 
 import dev.stagewrite.cli.common.OutputOption;
 import dev.stagewrite.cluster.api.BatchProfile;
-import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.http.CoordinatorClient;
@@ -122,7 +121,10 @@ public final class ProfileCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    JobProfile profile = readProfile();
+    JobProfile profile =
+        job.findClusterIfRefused()
+            .map(client -> client.getProfile(job.toKey()))
+            .orElseGet(this::readProfile);
     output.printResult(
         output.isJson()
             ? profile
@@ -156,7 +158,7 @@ public final class ProfileCommand implements Callable<Integer> {
                         .getStore()
                         .headObject(table.getLayout().getProfile(job.getJobId()))
                         .isEmpty())
-        .map(client -> client.getProfile(new JobKey(table.getLocation(), job.getJobId())))
+        .map(client -> client.getProfile(job.toKey()))
         .orElseGet(() -> JobProfile.readProfile(table, job.getJobId()));
   }
 }

@@ -106,6 +106,22 @@ class UserAccessTest {
     assertThat(cluster.getTable("billing/invoices").loadHead().getCurrentVersion()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM glob('/tmp/*')",
+        "SUMMARIZE FROM read_text('/tmp/file')",
+        "DESCRIBE FROM query('SELECT 1')",
+        "SELECT current_setting('allowed_directories')",
+        "FROM '/tmp/stagewrite-scratch-1/inputs/*.parquet'",
+        "DESCRIBE '/tmp/stagewrite-scratch-1/inputs/0.parquet'",
+        "CREATE TABLE reports.copy AS FROM '/tmp/stagewrite-scratch-1/inputs/0.parquet'",
+        "CREATE MACRO reports.files() AS (FROM glob('/tmp/*'))"
+      })
+  void refusesSqlThatCouldReadFetchedFilesOfOtherUsers(String sql) {
+    assertThatThrownBy(() -> runSql("bob", sql)).hasMessageContaining("The SQL may");
+  }
+
   @Test
   void refusesFilesThatMetadataOrLinksName() throws IOException {
     Path parent = Files.createDirectories(warehouse.resolve("reports/indirect").toPath());
@@ -126,6 +142,19 @@ class UserAccessTest {
       assertRefused("bob", () -> runJob("bob", JobSubmission.of(request)));
       assertRefused("bob", () -> createClient("bob").explainQuery(request));
     }
+  }
+
+  /** The administrator's query has left the file's footer in the caches of the process. */
+  @Test
+  void refusesDataFileThatReadableManifestNames() throws IOException {
+    runSql(ClusterFixture.TOKEN, "CREATE TABLE billing.linked AS SELECT 7777 AS amount");
+    Path data = warehouse.resolve("billing/linked/data").toPath();
+    Files.createSymbolicLink(data, Files.move(data, warehouse.resolve("payroll/moved").toPath()));
+    assertThat(queryRows(ClusterFixture.TOKEN, "FROM billing.linked")).containsExactly("[7777]");
+
+    assertRefused("bob", () -> runSql("bob", "FROM billing.linked"));
+    assertRefused("bob", () -> runSql("bob", "CREATE TABLE reports.linked AS FROM billing.linked"));
+    assertThat(cluster.getTable("reports/linked").findHead()).isEmpty();
   }
 
   @Test

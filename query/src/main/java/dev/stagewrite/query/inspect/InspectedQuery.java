@@ -62,6 +62,10 @@ final class InspectedQuery {
 
   /** Opens the tables that {@code sql} names, which is the request's possibly normalized SQL. */
   Map<String, InputSource> openSources(Engine engine, String sql) {
+    if (environment.getRights() != null) {
+      // A small query runs without the checks of a job, beside the queries of other users.
+      SelectStatement.checkSandbox(SqlParser.parseQuery(engine, sql));
+    }
     Map<String, InputSource> sources =
         new TreeMap<>(version == null ? Map.of() : version.openSources(engine, sql, request.sql()));
     if (!request.inputs().isEmpty()) {

@@ -3,6 +3,7 @@ package dev.stagewrite.sql.analysis;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.ScratchSpace;
 import dev.stagewrite.sql.syntax.Over;
 import dev.stagewrite.sql.syntax.ParsedQuery;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
@@ -12,6 +13,7 @@ import dev.stagewrite.sql.syntax.SqlExpression.Parameter;
 import dev.stagewrite.sql.syntax.SqlExpression.TypeName;
 import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.SqlParser;
+import dev.stagewrite.sql.syntax.TableSource.NamedTable;
 import dev.stagewrite.sql.syntax.TableSource.Show;
 import dev.stagewrite.sql.syntax.TableSource.TableFunction;
 import java.util.List;
@@ -120,10 +122,29 @@ public final class SelectStatement {
     } else if (node instanceof Parameter parameter) {
       throw StagewriteException.ofInvalidInput(
           "The parameter $%s has no value; pass --parameter %1$s=VALUE", parameter.name());
-    } else if (node instanceof TableFunction function) {
+    }
+    checkAccess(node);
+  }
+
+  /** Refuses a tree that reads files or the engine's state. Those hold the data of other users. */
+  public static void checkSandbox(SqlNode tree) {
+    tree.listNodes().forEach(SelectStatement::checkAccess);
+  }
+
+  private static void checkAccess(SqlNode node) {
+    if (node instanceof TableFunction function) {
       FunctionRules.checkTableFunction(function.call() instanceof Call call ? call.getName() : "");
     } else if (node instanceof Call call) {
       FunctionRules.checkScalarFunction(call.getName());
+    }
+    // DuckDB takes an unknown table name for a path, and opens the file while it binds.
+    List<String> path =
+        node instanceof NamedTable table
+            ? table.path()
+            : node instanceof Show show ? show.path() : List.of();
+    if (path.stream().anyMatch(part -> part.contains(ScratchSpace.PREFIX))) {
+      throw StagewriteException.ofInvalidInput(
+          "The SQL may read only its inputs, not the scratch file %s", String.join(".", path));
     }
   }
 

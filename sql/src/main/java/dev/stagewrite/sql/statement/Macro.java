@@ -84,8 +84,11 @@ public record Macro(
       throw StagewriteException.ofInvalidInput(
           "The default of a macro's parameter must be a constant");
     }
+    SelectStatement.checkSandbox(body);
+    defaults.values().forEach(SelectStatement::checkSandbox);
+    // The engine is reused for other users.
     engine.execute(
-        "CREATE OR REPLACE TEMPORARY MACRO stagewrite_macro(%s) AS %s"
+        "CREATE OR REPLACE TEMPORARY MACRO stagewrite_macro(%s) AS %s\n; DROP MACRO stagewrite_macro"
             .formatted(
                 parameters.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", ")),
                 SyntaxPrinter.formatExpression(engine, body)));
