@@ -35,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Names the tables below a warehouse location. The table {@code a.b.t} is {@code WAREHOUSE/a/b/t},
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * only the immutable metadata is cached. Thread-safe.
  */
 public final class TableCatalog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableCatalog.class);
   private static final String ROOT_NAMESPACE = "default";
   private static final int READER_LIMIT = 10_000;
   private static final long CACHE_LIMIT_BYTES = 64_000_000;
@@ -79,6 +82,7 @@ public final class TableCatalog {
   private enum PrefixKind {
     TABLE,
     DROPPED_TABLE,
+    UNREADABLE,
     NAMESPACE
   }
 
@@ -281,8 +285,17 @@ public final class TableCatalog {
   }
 
   private PrefixKind classifyPrefix(Location location) {
-    if (isTable(location)) {
-      return PrefixKind.TABLE;
+    try {
+      if (isTable(location)) {
+        return PrefixKind.TABLE;
+      }
+    } catch (StagewriteException e) {
+      // A catalog's table may admit only vended credentials. An outage has another code.
+      if (e.getCode() != ErrorCode.FAILURE) {
+        throw e;
+      }
+      LOGGER.warn("prefix={} is not listed: {}", location, e.getMessage());
+      return PrefixKind.UNREADABLE;
     }
     boolean hasTombstone =
         environment.store().headObject(new TableLayout(location).getTombstone()).isPresent();

@@ -13,7 +13,10 @@ import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.parquet.FooterCache;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
@@ -28,6 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.TableMetadata;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,6 +158,23 @@ class UserAccessTest {
     Files.createSymbolicLink(data, Files.move(data, warehouse.resolve("payroll/moved").toPath()));
     assertThat(queryRows(ClusterFixture.TOKEN, "FROM billing.linked")).containsExactly("[7777]");
 
+    Table linked = cluster.getTable("billing/linked");
+    TableMetadata metadata = linked.loadHead().metadata();
+    DataFile file =
+        SnapshotFiles.mapDataFiles(
+                linked.getEnvironment(), metadata, metadata.currentSnapshot(), DataFile::copy)
+            .get(0);
+    Consumer<Environment> readFooter =
+        environment ->
+            FooterCache.getFooter(
+                environment.store(), Location.parse(file.location()), null, file.fileSizeInBytes());
+    readFooter.accept(linked.getEnvironment());
+
+    assertRefused(
+        "bob",
+        () ->
+            readFooter.accept(
+                linked.getEnvironment().withRights(users.findUser("bob").orElseThrow())));
     assertRefused("bob", () -> runSql("bob", "FROM billing.linked"));
     assertRefused("bob", () -> runSql("bob", "CREATE TABLE reports.linked AS FROM billing.linked"));
     assertThat(cluster.getTable("reports/linked").findHead()).isEmpty();
