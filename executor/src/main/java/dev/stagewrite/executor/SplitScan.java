@@ -100,6 +100,7 @@ final class SplitScan implements BatchSource {
       return ScanReader.AGGREGATED;
     }
     scan.file().skipColumns(skippedColumns);
+    scan.selectJsonFilters(source.jsonFilters());
     if (!source.enumCandidates().isEmpty() && EnumColumns.hasEnoughRows(scan.file())) {
       scan.selectEnumColumns(source.enumCandidates(), otherLabels.get());
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.parquet.predicate.JsonFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyColumns for each key of the stage's sink that copies a column of this scan, that column
  * @param directScan if not null, how a batch of this scan may bypass the stage's SQL
  * @param aggregatedScan if not null, how a batch may aggregate rows while it decodes them
+ * @param jsonFilters further conditions by which rows may be skipped
  */
 public record ScanSource(
     String viewName,
@@ -34,13 +36,15 @@ public record ScanSource(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<JoinFilter> joinFilters,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> keyColumns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DirectScan directScan,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AggregatedScan aggregatedScan)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AggregatedScan aggregatedScan,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<JsonFilter> jsonFilters)
     implements StageSource {
 
   /** Refuses a mode that only an exchange has. */
   @JsonCreator
   public ScanSource {
     joinFilters = Objects.requireNonNullElse(joinFilters, List.of());
+    jsonFilters = Objects.requireNonNullElse(jsonFilters, List.of());
     keyColumns = Objects.requireNonNullElse(keyColumns, Map.of());
     if (mode == ReadMode.PARTITIONED) {
       throw new IllegalArgumentException("Scan '" + viewName + "' cannot have mode=" + mode);
@@ -67,7 +71,8 @@ public record ScanSource(
         List.of(),
         Map.of(),
         null,
-        null);
+        null,
+        List.of());
   }
 
   /** Returns the same scan with other {@code joinFilters} and {@code keyColumns}. */
@@ -83,7 +88,8 @@ public record ScanSource(
         otherFilters,
         otherKeys,
         directScan,
-        aggregatedScan);
+        aggregatedScan,
+        jsonFilters);
   }
 
   /** Returns the same scan with other {@code filters}. */
@@ -99,7 +105,8 @@ public record ScanSource(
         joinFilters,
         keyColumns,
         directScan,
-        aggregatedScan);
+        aggregatedScan,
+        jsonFilters);
   }
 
   /** Returns the same scan with another {@code directScan}. */
@@ -115,7 +122,8 @@ public record ScanSource(
         joinFilters,
         keyColumns,
         otherScan,
-        aggregatedScan);
+        aggregatedScan,
+        jsonFilters);
   }
 
   /** Returns the same scan with another {@code aggregatedScan}. */
@@ -131,6 +139,24 @@ public record ScanSource(
         joinFilters,
         keyColumns,
         directScan,
-        otherScan);
+        otherScan,
+        jsonFilters);
+  }
+
+  /** Returns the same scan with other {@code jsonFilters}. */
+  public ScanSource withJsonFilters(List<JsonFilter> otherFilters) {
+    return new ScanSource(
+        viewName,
+        inputName,
+        mode,
+        columns,
+        filters,
+        files,
+        enumCandidates,
+        joinFilters,
+        keyColumns,
+        directScan,
+        aggregatedScan,
+        otherFilters);
   }
 }

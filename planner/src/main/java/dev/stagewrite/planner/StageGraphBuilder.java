@@ -366,6 +366,10 @@ final class StageGraphBuilder {
                     subplan,
                     subplan.sources().stream()
                         .map(source -> toStageSource(source, enumCandidates))
+                        .map(
+                            source ->
+                                JsonFilterPlanner.annotateSource(
+                                    context.engine(), subplan.root(), source))
                         .toList(),
                     stageBatches.size(),
                     sizing)

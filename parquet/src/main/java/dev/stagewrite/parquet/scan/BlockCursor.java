@@ -2,6 +2,7 @@ package dev.stagewrite.parquet.scan;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.parquet.predicate.JsonFilter;
 import dev.stagewrite.parquet.predicate.ValueSet;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -33,6 +35,7 @@ final class BlockCursor implements Closeable {
   private final List<ColumnReader> readers = new ArrayList<>();
   private final List<ColumnReader> filteredReaders;
   private final List<ColumnReader> otherReaders;
+  private final Map<JsonFieldFilter, ColumnReader> jsonFilters = new LinkedHashMap<>();
   private final int[] filteredRows;
   private int[] selectedRows = ALL_ROWS;
   private @Nullable BitSet keptRows;
@@ -52,6 +55,10 @@ final class BlockCursor implements Closeable {
     }
     filteredReaders = new ArrayList<>(readers.stream().filter(ColumnReader::hasFilters).toList());
     otherReaders = readers.stream().filter(reader -> !reader.hasFilters()).toList();
+    for (JsonFilter filter : file.getJsonFilters()) {
+      jsonFilters.put(
+          new JsonFieldFilter(filter), readers.get(file.findColumnIndex(filter.column())));
+    }
     activeReader = readers.get(0);
   }
 
@@ -109,6 +116,21 @@ final class BlockCursor implements Closeable {
     for (ColumnReader reader : otherReaders) {
       activeReader = reader;
       reader.loadBlock(firstRow, blockRowCount);
+    }
+    for (Map.Entry<JsonFieldFilter, ColumnReader> entry : jsonFilters.entrySet()) {
+      if (selectedCount > 0 && entry.getKey().startBlock()) {
+        decodeIndexes(entry.getValue());
+        selectedCount =
+            entry
+                .getKey()
+                .selectRows(
+                    activeReader.getValues(),
+                    activeReader.getIndexes(),
+                    selectedRows,
+                    selectedCount,
+                    filteredRows);
+        selectedRows = selectedCount == blockRowCount ? ALL_ROWS : filteredRows;
+      }
     }
   }
 

@@ -70,7 +70,7 @@ final class ColumnFilter {
     };
   }
 
-  private static long toStoredNumber(BigDecimal limit, BigDecimal unit) {
+  static long toStoredNumber(BigDecimal limit, BigDecimal unit) {
     return limit
         .divideToIntegralValue(unit)
         .max(BigDecimal.valueOf(Long.MIN_VALUE))

@@ -33,6 +33,7 @@ public final class ReaderSelector {
     ScanFile file = scan.file();
     int columnCount = file.getColumns().size();
     if (file.getEnumColumns().names().size() >= MINIMUM_ENUM_FRACTION * columnCount
+        || !file.getJsonFilters().isEmpty()
         || hasSmallZstdPages(file)) {
       return true;
     }

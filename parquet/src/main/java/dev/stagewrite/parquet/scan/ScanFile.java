@@ -4,6 +4,7 @@ import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.parquet.CopiedRowGroup;
 import dev.stagewrite.parquet.LocalFile;
 import dev.stagewrite.parquet.PageHeaderReader;
+import dev.stagewrite.parquet.predicate.JsonFilter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -48,6 +49,7 @@ public final class ScanFile {
   private final List<List<Page>> pagesByColumn = new ArrayList<>();
   private final Set<String> skippedNames = new TreeSet<>();
   private EnumColumns enumColumns = EnumColumns.NONE;
+  private List<JsonFilter> jsonFilters = List.of();
   private long rowCount;
   private int pageCount;
 
@@ -250,12 +252,28 @@ public final class ScanFile {
     return columns.stream().map(ScanColumn::getName).toList().indexOf(name);
   }
 
+  /** Returns whether the file has the text column {@code name}, and not only in dictionaries. */
+  boolean hasPlainText(String name) {
+    int index = findColumnIndex(name);
+    return index >= 0
+        && columns.get(index).isString()
+        && !pagesByColumn.get(index).stream().allMatch(Page::isDictionaryEncoded);
+  }
+
   List<Page> getPages(int columnIndex) {
     return pagesByColumn.get(columnIndex);
   }
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  List<JsonFilter> getJsonFilters() {
+    return jsonFilters;
+  }
+
+  void setJsonFilters(List<JsonFilter> jsonFilters) {
+    this.jsonFilters = jsonFilters;
   }
 
   void setEnumColumns(EnumColumns enumColumns) {

@@ -3,6 +3,7 @@ package dev.stagewrite.parquet.scan;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.parquet.LocalFile;
 import dev.stagewrite.parquet.predicate.InputFilter;
+import dev.stagewrite.parquet.predicate.JsonFilter;
 import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueSet;
 import java.util.List;
@@ -46,6 +47,14 @@ public record ScanRequest(ScanInput input, ScanFile file, Map<String, ValueSet> 
    */
   public void selectEnumColumns(Set<String> candidateNames, Set<String> otherLabels) {
     file.setEnumColumns(EnumColumns.chooseColumns(file, candidateNames, otherLabels));
+  }
+
+  /** Lets the scan skip rows that fail one of {@code jsonFilters}. */
+  public void selectJsonFilters(List<JsonFilter> jsonFilters) {
+    file.setJsonFilters(
+        jsonFilters.stream()
+            .filter(filter -> isUnconverted(filter.column()) && file.hasPlainText(filter.column()))
+            .toList());
   }
 
   /** Returns a SELECT of all columns of the input. */
