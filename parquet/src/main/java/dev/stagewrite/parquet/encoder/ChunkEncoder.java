@@ -2,6 +2,7 @@ package dev.stagewrite.parquet.encoder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.engine.ColumnSource;
 import dev.stagewrite.engine.RowSlices;
 import dev.stagewrite.engine.type.SqlType;
 import java.nio.ByteBuffer;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Encodes the chunks of a result as Iceberg data files, with one writer for each partition. */
 public final class ChunkEncoder implements AutoCloseable {
   private static final long MAXIMUM_SLICE_BYTES = 8L << 20;
+
+  /** Such a slice is never held whole before it is compressed, so it may be larger. */
+  private static final long MAXIMUM_COLUMN_SLICE_BYTES = 32L << 20;
 
   private static final int SMALL_PAGE_ENTRY_COUNT = 14_336;
   private static final int LARGE_PAGE_ENTRY_COUNT = 4 * SMALL_PAGE_ENTRY_COUNT;
@@ -90,10 +94,35 @@ public final class ChunkEncoder implements AutoCloseable {
         rows = Entries.ofRange(firstRow, count);
       }
       partitioner.splitRows(rows, this::writeRows);
-      long limitBytes = memoryLimitBytes.getAsLong();
-      if (retainedBytes > limitBytes && hasAlignedColumns()) {
-        reduceMemory(limitBytes / 8 * 7);
-      }
+      limitMemory();
+    }
+  }
+
+  /**
+   * Writes all rows of {@code source}, one page of a column at a time. Returns false, and reads no
+   * row, if the rows need partitioning, or if a page of each column could overshoot a row group.
+   */
+  public boolean writeColumns(ColumnSource source) {
+    if (copier != null
+        || !options.spec().fields().isEmpty()
+        || source.estimateRowBytes() * choosePageEntryCount()
+            > Math.min(options.targetFileSizeBytes() / 4, MAXIMUM_COLUMN_SLICE_BYTES)) {
+      return false;
+    }
+    for (boolean hasRows = true; hasRows; limitMemory()) {
+      PartitionWriter writer = writers.computeIfAbsent(List.of(), this::startPartition);
+      retainedBytes -= writer.getRetainedBytes();
+      hasRows = writer.writeSlice(readers, source);
+      writer.flushFullRowGroup();
+      retainedBytes += writer.getRetainedBytes();
+    }
+    return true;
+  }
+
+  private void limitMemory() {
+    long limitBytes = memoryLimitBytes.getAsLong();
+    if (retainedBytes > limitBytes && hasAlignedColumns()) {
+      reduceMemory(limitBytes / 8 * 7);
     }
   }
 

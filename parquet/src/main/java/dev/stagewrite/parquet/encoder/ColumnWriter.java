@@ -89,11 +89,7 @@ final class ColumnWriter {
 
   /** Appends the entries of whole rows. {@code reader} is the same in every call. */
   void writeEntries(VectorReader reader, Entries entries) {
-    if (enumLabels == null && reader.getEnumLabels() != null) {
-      enumLabels = reader.getEnumLabels();
-      values = new ValueBuffer(false);
-      startChunk();
-    }
+    adoptLabels(reader);
     reader.readValues(entries, values);
     if (column.maximumRepetitionLevel() > 0) {
       repetitionLevels.writeBytes(entries.repetitionLevels(), 0, entries.count());
@@ -105,6 +101,26 @@ final class ColumnWriter {
     if (entryCount >= pageEntryCount || values.getSizeBytes() >= PAGE_SIZE_BYTES) {
       flushPage();
     }
+  }
+
+  private void adoptLabels(VectorReader reader) {
+    if (enumLabels == null && reader.getEnumLabels() != null) {
+      enumLabels = reader.getEnumLabels();
+      values = new ValueBuffer(false);
+      startChunk();
+    }
+  }
+
+  /**
+   * As {@link #writeEntries}, but in a buffer that all columns share. The caller must call {@link
+   * #releaseValues} before it writes another column.
+   */
+  void writeSharedEntries(VectorReader reader, Entries entries) {
+    adoptLabels(reader);
+    if (entryCount == 0) {
+      values = scratch.getSharedValues(values.isBinary());
+    }
+    writeEntries(reader, entries);
   }
 
   private void appendDefinitionLevels(Entries entries) {
@@ -127,9 +143,13 @@ final class ColumnWriter {
     chunk.copyPages(source, pages);
   }
 
-  void releaseBuffers() {
+  void releaseValues() {
     flushPage();
     values = new ValueBuffer(values.isBinary());
+  }
+
+  void releaseBuffers() {
+    releaseValues();
     repetitionLevels = new ByteSink();
     definitionLevels = new ByteSink();
   }

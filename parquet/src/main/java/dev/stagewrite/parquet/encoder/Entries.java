@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * The entries that selected rows have at one depth of a column: for each, its index in the vector
- * and its Parquet repetition and definition level. Immutable.
+ * and its Parquet repetition and definition level. The arrays are never modified here, and only
+ * those of a {@link dev.stagewrite.engine.ColumnSource.Block} may exceed {@code count}.
  *
  * @param indexes negative where the entry, or a parent, is NULL or an empty list
  * @param isDense true if the indexes are consecutive and none is negative

@@ -3,6 +3,7 @@ package dev.stagewrite.parquet.encoder;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.NumberConverter;
 import dev.stagewrite.core.job.SchemaAssigner;
+import dev.stagewrite.engine.ColumnSource;
 import dev.stagewrite.engine.NativeFunction;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.engine.type.SqlType.Kind;
@@ -36,6 +37,7 @@ final class FieldReader {
   private final List<FieldReader> children;
   private long @Nullable [] validity;
   private long[] listRanges = new long[0];
+  private byte[] zeroLevels = new byte[0];
 
   /** Receives the entries of each leaf column. */
   @FunctionalInterface
@@ -156,7 +158,7 @@ final class FieldReader {
    */
   long loadVector(IntFunction<ByteBuffer> vectors, int count) {
     if (source == null || count == 0) {
-      validity = new long[(count + 63) / 64];
+      loadNulls(count);
       return 0;
     }
     ByteBuffer vector = vectors.apply(sourceIndex);
@@ -250,8 +252,7 @@ final class FieldReader {
   void readLeaves(Entries parent, LeafConsumer consumer) {
     Entries entries = validity == null ? parent : parent.removeNulls(validity, nullDefinitionLevel);
     if (field.isRequired() && !Arrays.equals(entries.indexes(), parent.indexes())) {
-      throw StagewriteException.ofInvalidInput(
-          "Column '%s' is required, but has a NULL value", name);
+      throw refuseNull();
     }
     if (leaf != null) {
       consumer.acceptLeaf(leaf, entries);
@@ -263,6 +264,44 @@ final class FieldReader {
     for (FieldReader child : children) {
       child.readLeaves(entries, consumer);
     }
+  }
+
+  private StagewriteException refuseNull() {
+    return StagewriteException.ofInvalidInput(
+        "Column '%s' is required, but has a NULL value", name);
+  }
+
+  /** As {@link #readLeaves}, for the {@code rowCount} rows of the slice of {@code columns}. */
+  void readSlice(ColumnSource columns, int rowCount, LeafConsumer consumer) {
+    if (source == null) {
+      loadNulls(rowCount);
+      readLeaves(Entries.ofRange(0, rowCount), consumer);
+      return;
+    }
+    VectorReader reader = Objects.requireNonNull(leaf, name);
+    columns.readColumn(
+        sourceIndex,
+        block -> {
+          if (block.hasNulls() && field.isRequired() && hasNullRow(block)) {
+            throw refuseNull();
+          }
+          reader.loadBlock(columns, sourceIndex, block);
+          // A top-level column has no repetition levels, and a NULL has the definition level 0.
+          zeroLevels =
+              zeroLevels.length < block.rowCount() ? new byte[block.rowCount()] : zeroLevels;
+          consumer.acceptLeaf(
+              reader,
+              new Entries(
+                  block.rowCount(), block.indexes(), zeroLevels, zeroLevels, block.isDense()));
+        });
+  }
+
+  private static boolean hasNullRow(ColumnSource.Block block) {
+    return Arrays.stream(block.indexes(), 0, block.rowCount()).anyMatch(index -> index < 0);
+  }
+
+  private void loadNulls(int count) {
+    validity = new long[(count + 63) / 64];
   }
 
   boolean containsField(int fieldId) {

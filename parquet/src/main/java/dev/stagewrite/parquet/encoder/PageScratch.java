@@ -21,6 +21,8 @@ final class PageScratch implements AutoCloseable {
   private final ByteSink page = new ByteSink();
   private final Map<Integer, Compressors> compressorsByColumn = new HashMap<>();
   private long[] numbers = new long[0];
+  private final ValueBuffer sharedNumbers = new ValueBuffer(false);
+  private final ValueBuffer sharedStrings = new ValueBuffer(true);
   // zstd-jni pins heap arrays, which blocks garbage collection in every thread; copying is cheaper.
   private ByteBuffer input = ByteBuffer.allocateDirect(0);
   private ByteBuffer output = ByteBuffer.allocateDirect(0);
@@ -72,6 +74,13 @@ final class PageScratch implements AutoCloseable {
     return numbers;
   }
 
+  /** Returns the emptied buffer of a column that is written and flushed before the next. */
+  ValueBuffer getSharedValues(boolean isBinary) {
+    ValueBuffer values = isBinary ? sharedStrings : sharedNumbers;
+    values.clear();
+    return values;
+  }
+
   int getPageSizeBytes() {
     return page.getSize();
   }
@@ -105,7 +114,8 @@ final class PageScratch implements AutoCloseable {
   @Override
   public void close() {
     compressorsByColumn.clear();
-    if (input.capacity() + 8L * numbers.length <= MAXIMUM_POOLED_BYTES) {
+    if (input.capacity() + 8L * numbers.length + sharedStrings.getCapacityBytes()
+        <= MAXIMUM_POOLED_BYTES) {
       POOL.addFirst(this);
     } else {
       context.close();

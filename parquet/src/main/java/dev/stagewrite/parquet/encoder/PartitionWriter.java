@@ -1,5 +1,6 @@
 package dev.stagewrite.parquet.encoder;
 
+import dev.stagewrite.engine.ColumnSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ final class PartitionWriter {
   private final long targetFileBytes;
   private final long rowGroupBytes;
   private final int rowGroupRowCount;
+  private final int pageEntryCount;
   private final Consumer<EncodedFile> sink;
   private final ColumnWriter[] columns;
   private final FieldReader.LeafConsumer leafWriter = this::writeLeaf;
@@ -40,6 +42,9 @@ final class PartitionWriter {
   private long pendingBytes;
   private long bufferBytes;
 
+  /** The column whose values are in the buffer that all columns share. */
+  private @Nullable ColumnWriter sharingColumn;
+
   PartitionWriter(
       ParquetSchema schema,
       FileOptions options,
@@ -48,6 +53,7 @@ final class PartitionWriter {
       Consumer<EncodedFile> sink) {
     this.schema = schema;
     this.sink = sink;
+    this.pageEntryCount = pageEntryCount;
     rowGroupRowCount = options.isSorted() ? SORTED_ROW_GROUP_ROW_COUNT : ROW_GROUP_ROW_COUNT;
     targetFileBytes = Math.min(options.targetFileSizeBytes(), Long.MAX_VALUE / 4);
     rowGroupBytes =
@@ -74,6 +80,36 @@ final class PartitionWriter {
       reader.readLeaves(rows, leafWriter);
     }
     pendingRowCount += rows.count();
+  }
+
+  /**
+   * Encodes the next slice of {@code source} as about one page of each column. Returns false if it
+   * has no more rows.
+   */
+  boolean writeSlice(List<FieldReader> readers, ColumnSource source) {
+    int rowCount = source.selectSlice(Math.min(pageEntryCount, rowGroupRowCount - pendingRowCount));
+    for (int index = 0; rowCount > 0 && index < readers.size(); index++) {
+      readers.get(index).readSlice(source, rowCount, this::writeSharedLeaf);
+      releaseSharedBuffer();
+    }
+    pendingRowCount += rowCount;
+    return rowCount > 0;
+  }
+
+  private void writeSharedLeaf(VectorReader reader, Entries entries) {
+    ColumnWriter column = columns[reader.getColumn().index()];
+    if (!column.equals(sharingColumn)) {
+      releaseSharedBuffer();
+      sharingColumn = column;
+    }
+    column.writeSharedEntries(reader, entries);
+  }
+
+  private void releaseSharedBuffer() {
+    if (sharingColumn != null) {
+      sharingColumn.releaseValues();
+      sharingColumn = null;
+    }
   }
 
   void copyPages(LeafColumn column, PageCopier.Chunk source, ByteBuffer pages) {

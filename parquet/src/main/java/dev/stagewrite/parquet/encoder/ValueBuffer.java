@@ -72,6 +72,48 @@ final class ValueBuffer {
     }
   }
 
+  /**
+   * Replaces the offsets into {@code source} of the strings from {@code start} by copies. Strings
+   * that {@code source} has in the PLAIN encoding, with few bytes between them, take one copy.
+   */
+  void copyExternalStrings(int start, byte[] source) {
+    int rangeStart = Integer.MAX_VALUE;
+    int rangeEnd = 0;
+    long plainBytes = 0;
+    boolean isPlain = true;
+    for (int index = start; index < count && isPlain; index++) {
+      int length = getLength(index);
+      if (length > MAXIMUM_INLINE_BYTES) {
+        int offset = (int) words[2 * index + 1] - Integer.BYTES;
+        isPlain = offset >= rangeEnd && (int) ByteSink.getLong(source, offset) == length;
+        rangeStart = Math.min(rangeStart, offset);
+        rangeEnd = offset + Integer.BYTES + length;
+        plainBytes += Integer.BYTES + length;
+      }
+    }
+    if (!isPlain || rangeEnd - rangeStart > 2 * plainBytes) {
+      copySeparateStrings(start, source);
+    } else if (plainBytes > 0) {
+      long shift = (long) external.getSize() - rangeStart;
+      external.writeBytes(source, rangeStart, rangeEnd - rangeStart);
+      for (int index = start; index < count; index++) {
+        words[2 * index + 1] += shift & ((MAXIMUM_INLINE_BYTES - getLength(index)) >> 31);
+      }
+    }
+  }
+
+  private void copySeparateStrings(int start, byte[] source) {
+    for (int index = start; index < count; index++) {
+      int length = getLength(index);
+      if (length > MAXIMUM_INLINE_BYTES) {
+        external.writeNumber(length, Integer.BYTES);
+        int offset = external.getSize();
+        external.writeBytes(source, (int) words[2 * index + 1], length);
+        words[2 * index + 1] = offset;
+      }
+    }
+  }
+
   /** Returns a mask of the 64 strings from {@code first}, in place of a branch for each. */
   private long findExternalStrings(int first) {
     long mask = 0;

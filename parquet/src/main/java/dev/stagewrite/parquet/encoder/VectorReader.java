@@ -1,10 +1,12 @@
 package dev.stagewrite.parquet.encoder;
 
 import static dev.stagewrite.engine.StringLayout.MAXIMUM_INLINE_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.NumberConverter;
+import dev.stagewrite.engine.ColumnSource;
 import dev.stagewrite.engine.EnumLayout;
 import dev.stagewrite.engine.NativeFunction;
 import dev.stagewrite.engine.type.SqlType;
@@ -13,7 +15,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -35,15 +39,7 @@ final class VectorReader {
   private final boolean isUuid;
   private final boolean needsConversion;
   private final int sourceScale;
-  private int widthBytes;
-  private ByteBuffer data = ByteBuffer.allocate(0);
-  private int[] integers = new int[0];
-  private byte[] bytes = new byte[0];
-
-  /** A copy of the vector for reads of scattered entries, which an array serves faster. */
-  private long[] vectorWords = new long[0];
-
-  private boolean hasVectorWords;
+  private VectorData data;
   private boolean hasOnlyInlineStrings;
 
   /** A null {@code source} has only NULL values. */
@@ -62,7 +58,7 @@ final class VectorReader {
             && NumberConverter.needsConversion(
                 ColumnTypes.toPrimitiveType(column.name(), source), column.type());
     sourceScale = sourceKind == Kind.DECIMAL ? requireNonNull(source).getScale() : 0;
-    widthBytes =
+    int widthBytes =
         switch (sourceKind) {
           case BOOLEAN, TINYINT, UTINYINT -> 1;
           case SMALLINT, USMALLINT -> 2;
@@ -74,6 +70,7 @@ final class VectorReader {
           }
           default -> 8;
         };
+    data = new VectorData(widthBytes, isUnsigned);
   }
 
   LeafColumn getColumn() {
@@ -86,7 +83,7 @@ final class VectorReader {
 
   /** Returns the bytes of a string of the bound vector that is not NULL. */
   int getStringLength(int index) {
-    return data.getInt(16 * index);
+    return data.getStringLength(index);
   }
 
   /** Returns null unless the source is an ENUM. The labels are loaded with the first vector. */
@@ -99,25 +96,41 @@ final class VectorReader {
     if (enumLabels != null && enumLabels.getCount() == 0) {
       loadEnumLabels(vector, enumLabels);
     }
-    data = NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) widthBytes * count);
-    hasVectorWords = false;
-    return data.capacity() + (isString ? sumExternalStringBytes(count, validity) : 0);
+    ByteBuffer values =
+        NativeFunction.VECTOR_GET_DATA.callForBuffer(vector, (long) data.getWidthBytes() * count);
+    data.bindVector(values);
+    return values.capacity() + (isString ? sumExternalStringBytes(values, count, validity) : 0);
+  }
+
+  /** Binds a block of the column {@code columnIndex} of {@code source}. */
+  void loadBlock(ColumnSource source, int columnIndex, ColumnSource.Block block) {
+    if (enumLabels != null && enumLabels.getCount() == 0) {
+      addEnumLabels(
+          source.getLabels(columnIndex).stream().map(label -> label.getBytes(UTF_8)).toList(),
+          enumLabels);
+    }
+    hasOnlyInlineStrings = false;
+    data.bindBlock(block);
   }
 
   private void loadEnumLabels(ByteBuffer vector, ValueBuffer labels) {
     ByteBuffer type = NativeFunction.VECTOR_GET_COLUMN_TYPE.callForBuffer(vector);
-    long labelCount = NativeFunction.ENUM_DICTIONARY_SIZE.callForLong(type);
-    for (long index = 0; index < labelCount; index++) {
-      byte[] label =
-          (byte[]) requireNonNull(NativeFunction.ENUM_DICTIONARY_VALUE.call(type, index));
-      labels.addBytes(label, 0, label.length);
-    }
+    addEnumLabels(
+        LongStream.range(0, NativeFunction.ENUM_DICTIONARY_SIZE.callForLong(type))
+            .mapToObj(
+                index ->
+                    (byte[]) requireNonNull(NativeFunction.ENUM_DICTIONARY_VALUE.call(type, index)))
+            .toList(),
+        labels);
     NativeFunction.DESTROY_LOGICAL_TYPE.call(type);
-    widthBytes = EnumLayout.getWidthBytes(labelCount);
   }
 
-  private long sumExternalStringBytes(int count, long @Nullable [] validity) {
-    ByteBuffer strings = data;
+  private void addEnumLabels(List<byte[]> labels, ValueBuffer target) {
+    labels.forEach(label -> target.addBytes(label, 0, label.length));
+    data = new VectorData(EnumLayout.getWidthBytes(labels.size()), isUnsigned);
+  }
+
+  private long sumExternalStringBytes(ByteBuffer strings, int count, long @Nullable [] validity) {
     long sizeBytes = 0;
     for (int index = 0; index < count; index++) {
       long length = Integer.toUnsignedLong(strings.getInt(16 * index));
@@ -145,30 +158,27 @@ final class VectorReader {
     int start = target.getCount();
     if (isString) {
       readStrings(entries, target);
-    } else if (needsConversion) {
-      for (int index : entries.indexes()) {
-        if (index >= 0) {
+    } else if (needsConversion || target.isBinary()) {
+      for (int entry = 0; entry < entries.count(); entry++) {
+        int index = entries.indexes()[entry];
+        if (index >= 0 && needsConversion) {
           readConvertedNumber(index, target);
-        }
-      }
-    } else if (target.isBinary()) {
-      for (int index : entries.indexes()) {
-        if (index >= 0) {
+        } else if (index >= 0) {
           readAsBinary(index, target);
         }
       }
     } else {
-      target.setCount(readWords(entries, target.reserveWords(entries.count()), start));
+      target.setCount(data.readWords(entries, target.reserveWords(entries.count()), start));
       convertNumbers(target.getWords(), start, target.getCount());
     }
   }
 
   private void readStrings(Entries entries, ValueBuffer target) {
     int start = target.getCount();
-    int end = readWords(entries, target.reserveWords(entries.count()), start);
+    int end = data.readWords(entries, target.reserveWords(entries.count()), start);
     target.setCount(end);
     if (!hasOnlyInlineStrings) {
-      target.copyExternalStrings(start);
+      data.copyStrings(target, start);
     }
     if (column.type() instanceof Types.FixedType fixed) {
       for (int index = start; index < end; index++) {
@@ -177,83 +187,6 @@ final class VectorReader {
         }
       }
     }
-  }
-
-  /**
-   * Copies numbers or strings to the values from {@code start}, and returns the index after the
-   * last.
-   */
-  private int readWords(Entries entries, long[] words, int start) {
-    if (entries.isDense()) {
-      copyRange(entries.indexes()[0], entries.count(), words, start);
-      return start + entries.count();
-    }
-    if (!hasVectorWords) {
-      hasVectorWords = true;
-      int wordCount = data.capacity() / Math.min(widthBytes, Long.BYTES);
-      vectorWords = vectorWords.length < wordCount ? new long[wordCount] : vectorWords;
-      copyRange(0, data.capacity() / widthBytes, vectorWords, 0);
-    }
-    return isString
-        ? gatherPairs(vectorWords, entries.indexes(), words, start)
-        : gatherWords(vectorWords, entries.indexes(), words, start);
-  }
-
-  private static int gatherWords(long[] source, int[] indexes, long[] target, int start) {
-    int end = start;
-    for (int index : indexes) {
-      if (index >= 0) {
-        target[end++] = source[index];
-      }
-    }
-    return end;
-  }
-
-  private static int gatherPairs(long[] source, int[] indexes, long[] target, int start) {
-    int end = start;
-    for (int index : indexes) {
-      if (index >= 0) {
-        target[2 * end] = source[2 * index];
-        target[2 * end++ + 1] = source[2 * index + 1];
-      }
-    }
-    return end;
-  }
-
-  private void copyRange(int firstIndex, int count, long[] words, int start) {
-    if (widthBytes >= Long.BYTES) {
-      int wordsPerValue = widthBytes / Long.BYTES;
-      data.asLongBuffer()
-          .get(wordsPerValue * firstIndex, words, wordsPerValue * start, wordsPerValue * count);
-    } else if (widthBytes == 4 && !isUnsigned) {
-      integers = integers.length < count ? new int[count] : integers;
-      data.asIntBuffer().get(firstIndex, integers, 0, count);
-      for (int index = 0; index < count; index++) {
-        words[start + index] = integers[index];
-      }
-    } else if (widthBytes == 1) {
-      bytes = bytes.length < count ? new byte[count] : bytes;
-      data.get(firstIndex, bytes, 0, count);
-      int mask = isUnsigned ? 0xff : -1;
-      for (int index = 0; index < count; index++) {
-        words[start + index] = bytes[index] & mask;
-      }
-    } else {
-      for (int index = 0; index < count; index++) {
-        words[start + index] = readNumber(firstIndex + index);
-      }
-    }
-  }
-
-  private long readNumber(int index) {
-    long value =
-        switch (widthBytes) {
-          case 1 -> data.get(index);
-          case 2 -> data.getShort(2 * index);
-          case 4 -> data.getInt(4 * index);
-          default -> data.getLong(8 * index);
-        };
-    return isUnsigned ? value & -1L >>> (64 - 8 * widthBytes) : value;
   }
 
   /** Converts to the column's time unit or to double, and refuses the values that Iceberg lacks. */
@@ -271,7 +204,7 @@ final class VectorReader {
         }
       }
       case DOUBLE -> {
-        for (int index = start; widthBytes == 4 && index < end; index++) {
+        for (int index = start; sourceKind == Kind.FLOAT && index < end; index++) {
           words[index] = Double.doubleToRawLongBits(Float.intBitsToFloat((int) words[index]));
         }
       }
@@ -345,17 +278,19 @@ final class VectorReader {
   }
 
   private long readLowBits(int index) {
-    return widthBytes == 16 ? data.getLong(16 * index) : readNumber(index);
+    return data.getWords()[data.getWidthBytes() == 16 ? 2 * index : index];
   }
 
   private long readHighBits(int index, long lowBits) {
-    return widthBytes == 16 ? data.getLong(16 * index + 8) : isUnsigned ? 0 : lowBits >> 63;
+    return data.getWidthBytes() == 16
+        ? data.getWords()[2 * index + 1]
+        : isUnsigned ? 0 : lowBits >> 63;
   }
 
   /** Appends an enum's label, or the big-endian bytes of a UUID or a wide decimal. */
   private void readAsBinary(int index, ValueBuffer target) {
     if (enumLabels != null) {
-      target.addValue(enumLabels, (int) readNumber(index));
+      target.addValue(enumLabels, (int) readLowBits(index));
       return;
     }
     long low = readLowBits(index);

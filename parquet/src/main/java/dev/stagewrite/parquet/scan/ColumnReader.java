@@ -3,10 +3,13 @@ package dev.stagewrite.parquet.scan;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.parquet.ParquetFooter;
 import dev.stagewrite.parquet.predicate.ValueSet;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Map;
@@ -335,6 +338,22 @@ final class ColumnReader implements ColumnBlock, AutoCloseable {
   /** Returns a moving average of the fraction of rows that passed {@link #filterRows}. */
   double getRecentPassingFraction() {
     return recentPassingFraction;
+  }
+
+  /** Returns the error for an {@link IOException} or an overflow in this reader. */
+  RuntimeException explainFailure(Exception failure) {
+    if (failure instanceof ClosedChannelException closed) {
+      // An interrupt closes the channel, which says nothing about the content.
+      return new UncheckedIOException(closed);
+    }
+    if (failure instanceof OversizedValuesException) {
+      return new StagewriteException(
+          ErrorCode.FAILURE, "Cannot scan the input: " + failure.getMessage(), failure);
+    }
+    return createCorruptException(
+        failure instanceof ArithmeticException
+            ? new IOException("a timestamp is out of range", failure)
+            : failure);
   }
 
   /** Returns the error for a failure to decode the open page. */

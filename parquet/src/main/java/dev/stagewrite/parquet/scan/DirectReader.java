@@ -3,6 +3,7 @@ package dev.stagewrite.parquet.scan;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.ChunkSource;
+import dev.stagewrite.engine.ColumnSource;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.OwnedVectors;
 import dev.stagewrite.engine.ResultStream;
@@ -71,6 +72,24 @@ public final class DirectReader implements ChunkSource {
   @Override
   public List<SqlType.Field> getColumns() {
     return columns;
+  }
+
+  @Override
+  public @Nullable ColumnSource openColumns() {
+    if (!file.getColumns().stream()
+        .allMatch(column -> new ColumnFilter(column, filters).isEmpty())) {
+      return null;
+    }
+    BitSet rows = keptRows;
+    if (rows == null) {
+      rows = new BitSet();
+      rows.set(0, Math.toIntExact(file.getRowCount()));
+    }
+    try {
+      return new ColumnScan(engine, file, fileIndexes, rows);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

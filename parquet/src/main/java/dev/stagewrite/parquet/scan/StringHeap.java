@@ -1,14 +1,12 @@
 package dev.stagewrite.parquet.scan;
 
 import static dev.stagewrite.engine.StringLayout.MAXIMUM_INLINE_BYTES;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.stagewrite.parquet.scan.StringValidator.HIGH_BITS;
+import static dev.stagewrite.parquet.scan.StringValidator.MAXIMUM_RANGE_BYTES_PER_STRING;
 
 import dev.stagewrite.engine.NativeMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CoderResult;
 import java.util.Arrays;
 
 /**
@@ -16,14 +14,8 @@ import java.util.Arrays;
  * they stay until the next chunk.
  */
 final class StringHeap implements AutoCloseable {
-  private static final long HIGH_BITS = 0x8080808080808080L;
-
-  /** Copying and checking this many bytes in bulk takes about as long as one separate copy. */
-  private static final int MAXIMUM_RANGE_BYTES_PER_STRING = 128;
-
   private final NativeMemory memory = new NativeMemory();
-  private final CharsetDecoder decoder = UTF_8.newDecoder();
-  private final CharBuffer characters = CharBuffer.allocate(1024);
+  private final StringValidator validator = new StringValidator();
 
   /** The vector's rows whose second word is an offset into {@link #bytes}. */
   private final int[] externalRows;
@@ -97,7 +89,7 @@ final class StringHeap implements AutoCloseable {
     for (int special = 0; special < specialCount; special++) {
       offsetsByIndex[indexes[rows[start + positions[special]]]] = 0;
     }
-    checkUtf8(ByteBuffer.wrap(bytes, firstOffset, sizeBytes - firstOffset));
+    validator.checkUtf8(ByteBuffer.wrap(bytes, firstOffset, sizeBytes - firstOffset));
   }
 
   /**
@@ -126,7 +118,7 @@ final class StringHeap implements AutoCloseable {
     int length = rangeEnd - rangeStart;
     if ((inlineBits & HIGH_BITS) != 0
         || length > MAXIMUM_RANGE_BYTES_PER_STRING * (rowCount - externalCount)
-        || !isAscii(source, rangeStart, rangeEnd)) {
+        || !StringValidator.isAscii(source, rangeStart, rangeEnd)) {
       return false;
     }
     int shift = sizeBytes - rangeStart;
@@ -137,15 +129,6 @@ final class StringHeap implements AutoCloseable {
     }
     externalCount = rowCount;
     return true;
-  }
-
-  /** The range has at least 8 bytes. */
-  private static boolean isAscii(byte[] source, int start, int end) {
-    long bits = PageInput.getLong(source, end - Long.BYTES);
-    for (int offset = start; offset < end - Long.BYTES; offset += Long.BYTES) {
-      bits |= PageInput.getLong(source, offset);
-    }
-    return (bits & HIGH_BITS) == 0;
   }
 
   private void reserveBytes(int length) {
@@ -172,17 +155,6 @@ final class StringHeap implements AutoCloseable {
     bytes[offset - 1] = 0;
     values.copyString(index, bytes, offset);
     return offset;
-  }
-
-  private void checkUtf8(ByteBuffer text) throws IOException {
-    decoder.reset();
-    CoderResult result;
-    do {
-      result = decoder.decode(text, characters.clear(), true);
-    } while (result.isOverflow());
-    if (result.isError()) {
-      throw new IOException("a string is not valid UTF-8");
-    }
   }
 
   /** Replaces the strings' offsets in {@code words} by pointers. */
