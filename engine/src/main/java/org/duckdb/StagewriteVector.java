@@ -1,5 +1,6 @@
 package org.duckdb;
 
+import dev.stagewrite.engine.NativeMemory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.sql.SQLException;
@@ -47,6 +48,10 @@ public final class StagewriteVector {
     return data;
   }
 
+  public boolean mayHaveNulls() {
+    return validity != null;
+  }
+
   public boolean isNull(int row) {
     return validity != null && (validity.get(row >>> 3) >> (row & 7) & 1) == 0;
   }
@@ -63,12 +68,15 @@ public final class StagewriteVector {
 
   public byte[] getString(int row) {
     int length = data.getInt(STRING_BYTES * row);
-    if (length > INLINE_STRING_BYTES) {
-      return DuckDBBindings.duckdb_vector_get_string(data, row);
-    }
     byte[] bytes = new byte[length];
+    if (length > INLINE_STRING_BYTES) {
+      NativeMemory.copyToArray(data.getLong(STRING_BYTES * row + Long.BYTES), bytes, 0, length);
+      return bytes;
+    }
+    long head = data.getLong(STRING_BYTES * row + Integer.BYTES);
+    int tail = data.getInt(STRING_BYTES * row + INLINE_STRING_BYTES);
     for (int index = 0; index < length; index++) {
-      bytes[index] = data.get(STRING_BYTES * row + Integer.BYTES + index);
+      bytes[index] = (byte) ((index < Long.BYTES ? head : tail) >>> (Byte.SIZE * (index & 7)));
     }
     return bytes;
   }
@@ -80,9 +88,14 @@ public final class StagewriteVector {
           pointer, row, Arrays.copyOf(bytes, length));
       return;
     }
-    data.putLong(STRING_BYTES * row, length).putLong(STRING_BYTES * row + Long.BYTES, 0);
-    for (int index = 0; index < length; index++) {
-      data.put(STRING_BYTES * row + Integer.BYTES + index, bytes[index]);
+    long head = length;
+    long tail = 0;
+    for (int index = 0; index < Math.min(length, Integer.BYTES); index++) {
+      head |= (bytes[index] & 0xffL) << (Byte.SIZE * (Integer.BYTES + index));
     }
+    for (int index = Integer.BYTES; index < length; index++) {
+      tail |= (bytes[index] & 0xffL) << (Byte.SIZE * (index - Integer.BYTES));
+    }
+    data.putLong(STRING_BYTES * row, head).putLong(STRING_BYTES * row + Long.BYTES, tail);
   }
 }

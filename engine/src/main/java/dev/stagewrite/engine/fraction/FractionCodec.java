@@ -59,8 +59,20 @@ final class FractionCodec {
       appendWideTerm(division[0], mask);
       rest = Fraction.of(rest.getDenominator(), division[1]);
     }
-    long dividend = rest.getNarrowNumerator();
-    for (long divisor = rest.getNarrowDenominator(); divisor != 0; mask ^= MAXIMUM_DIGIT) {
+    appendTerms(rest.getNarrowNumerator(), rest.getNarrowDenominator(), mask);
+  }
+
+  /** As {@link #encodeFraction}, for a positive {@code denominator}. */
+  void encodeTerms(long numerator, long denominator) {
+    length = 0;
+    appendByte(numerator < 0 ? NEGATIVE : NON_NEGATIVE);
+    appendTerms(Math.abs(numerator), denominator, numerator < 0 ? MAXIMUM_DIGIT : 0);
+  }
+
+  private void appendTerms(long numerator, long denominator, int firstMask) {
+    int mask = firstMask;
+    long dividend = numerator;
+    for (long divisor = denominator; divisor != 0; mask ^= MAXIMUM_DIGIT) {
       long term = dividend / divisor;
       long remainder = dividend - term * divisor;
       appendTerm(term, mask);

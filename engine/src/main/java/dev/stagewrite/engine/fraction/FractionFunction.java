@@ -56,17 +56,33 @@ public enum FractionFunction implements StagewriteScalarFunction {
       List<StagewriteVector> arguments, int rowCount, StagewriteVector output) {
     FractionVector values = Program.evaluateChunk(arguments, rowCount);
     FractionCodec codec = new FractionCodec();
+    if (this != FRACTION) {
+      output.getData().asLongBuffer().put(encodeNarrowValues(values, rowCount));
+    }
     for (int row = 0; row < rowCount; row++) {
-      if (values.isNarrow(row) && this == DOUBLE) {
-        double value = Fraction.toDouble(values.getNumerator(row), values.getDenominator(row));
-        output.getData().putDouble(Double.BYTES * row, value);
-      } else if (values.isNarrow(row) && this != FRACTION) {
-        long value = values.getNumerator(row);
-        writeInteger(output, row, value >> (Long.SIZE - 1), value);
-      } else {
+      if (!values.isNarrow(row)) {
         writeValue(output, row, values.getValue(row), codec);
+      } else if (this == FRACTION) {
+        codec.encodeTerms(values.getNumerator(row), values.getDenominator(row));
+        output.setString(row, codec.getBytes(), codec.getLength());
       }
     }
+  }
+
+  /** Returns the words of a vector of numbers. Those of the rows that are not narrow are 0. */
+  private long[] encodeNarrowValues(FractionVector values, int rowCount) {
+    long[] words = new long[this == DOUBLE ? rowCount : 2 * rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      if (values.isNarrow(row) && this == DOUBLE) {
+        words[row] =
+            Double.doubleToRawLongBits(
+                Fraction.toDouble(values.getNumerator(row), values.getDenominator(row)));
+      } else if (values.isNarrow(row)) {
+        words[2 * row] = values.getNumerator(row);
+        words[2 * row + 1] = values.getNumerator(row) >> (Long.SIZE - 1);
+      }
+    }
+    return words;
   }
 
   private void writeValue(

@@ -17,7 +17,7 @@ final class FractionVector {
   private static final long OBJECT = -1;
 
   /** The greatest denominator for which a remainder's error of 2 denominators fits in a long. */
-  private static final long MAXIMUM_DIVISOR = 1L << 61;
+  static final long MAXIMUM_DIVISOR = 1L << 61;
 
   private final long[] numerators;
   private final long[] denominators;
@@ -37,6 +37,18 @@ final class FractionVector {
     Arrays.fill(numerators, numerators[0]);
     Arrays.fill(denominators, denominators[0]);
     Arrays.fill(objects, constant);
+  }
+
+  /** Creates a vector of {@code numerators}, which it keeps, and one positive denominator. */
+  FractionVector(long[] numerators, long denominator) {
+    this.numerators = numerators;
+    denominators = new long[numerators.length];
+    Arrays.fill(denominators, denominator);
+  }
+
+  void setNull(int row) {
+    numerators[row] = 0;
+    denominators[row] = NULL;
   }
 
   /** Returns whether the row is finite, and both its terms are longs. */
@@ -77,8 +89,33 @@ final class FractionVector {
     denominators[row] = OBJECT;
   }
 
+  /**
+   * As {@link #applyOpcode(Opcode, FractionVector)} with {@code constant} in every row. Returns
+   * whether one check proved for all rows that longs suffice.
+   */
+  boolean applyConstant(Opcode opcode, Fraction constant) {
+    if (objects.length == 0
+        && constant.isNarrow()
+        && constant.isFinite()
+        && NarrowLoops.tryConstant(
+            opcode,
+            numerators,
+            denominators,
+            constant.getNarrowNumerator(),
+            constant.getNarrowDenominator())) {
+      return true;
+    }
+    applyOpcode(opcode, new FractionVector(numerators.length, constant));
+    return false;
+  }
+
   /** Replaces each value by its result, and returns the count of those that needed objects. */
   int applyOpcode(Opcode opcode, FractionVector right) {
+    if (objects.length + right.objects.length == 0
+        && NarrowLoops.tryVector(
+            opcode, numerators, denominators, right.numerators, right.denominators)) {
+      return 0;
+    }
     int objectCount = 0;
     Fraction previousLeft = null;
     Fraction previousRight = null;
@@ -211,18 +248,22 @@ final class FractionVector {
   }
 
   private boolean tryDigitGroup(int row, long groupNumber) {
-    long divisor = denominators[row];
-    if (divisor > MAXIMUM_DIVISOR) {
+    if (denominators[row] > MAXIMUM_DIVISOR) {
       return false;
     }
-    long remainder = Math.abs(numerators[row]) % divisor;
+    setTerms(row, findDigitGroup(numerators[row], denominators[row], groupNumber), 1);
+    return true;
+  }
+
+  /** Requires a positive {@code divisor} of at most {@link #MAXIMUM_DIVISOR}. */
+  static long findDigitGroup(long numerator, long divisor, long groupNumber) {
+    long remainder = Math.abs(numerator) % divisor;
     long digits = 0;
     for (long number = 0; number < groupNumber; number++) {
       digits = scaleRemainder(remainder, Opcode.DIGIT_GROUP_RADIX, divisor);
       remainder = remainder * Opcode.DIGIT_GROUP_RADIX - digits * divisor;
     }
-    setTerms(row, numerators[row] < 0 ? -digits : digits, 1);
-    return true;
+    return numerator < 0 ? -digits : digits;
   }
 
   /**

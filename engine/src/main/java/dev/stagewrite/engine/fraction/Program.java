@@ -8,34 +8,51 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.StagewriteVector;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates the program of a {@link FractionFunction} for one chunk, one token at a time. */
 final class Program {
+  private static final Set<DuckDBColumnType> NARROW_TYPES =
+      Set.of(DuckDBColumnType.INTEGER, DuckDBColumnType.BIGINT, DuckDBColumnType.DECIMAL);
+
   private Program() {}
 
   static FractionVector evaluateChunk(List<StagewriteVector> arguments, int rowCount) {
     Deque<FractionVector> stack = new ArrayDeque<>();
-    for (String token : new String(arguments.get(0).getString(0), US_ASCII).split(" ", -1)) {
+    String[] tokens = new String(arguments.get(0).getString(0), US_ASCII).split(" ", -1);
+    for (int index = 0; index < tokens.length; index++) {
+      String token = tokens[index];
       if (token.startsWith(FractionFunction.OPERAND_PREFIX)) {
         stack.push(readVector(arguments.get(Integer.parseInt(token.substring(1))), rowCount));
-      } else if (Character.isLetter(token.charAt(0))) {
+      } else if (isOpcode(token)) {
         FractionVector right = stack.pop();
         stack.getFirst().applyOpcode(Opcode.valueOf(token), right);
+      } else if (index + 1 < tokens.length && isOpcode(tokens[index + 1])) {
+        stack.getFirst().applyConstant(Opcode.valueOf(tokens[++index]), parseConstant(token));
       } else {
-        BigDecimal constant = new BigDecimal(token);
-        stack.push(
-            new FractionVector(
-                rowCount,
-                Fraction.of(constant.unscaledValue())
-                    .multiply(Fraction.ofPowerOfTen(-constant.scale()))));
+        stack.push(new FractionVector(rowCount, parseConstant(token)));
       }
     }
     return stack.pop();
   }
 
+  private static boolean isOpcode(String token) {
+    return Character.isUpperCase(token.charAt(0));
+  }
+
+  private static Fraction parseConstant(String token) {
+    BigDecimal constant = new BigDecimal(token);
+    return Fraction.of(constant.unscaledValue()).multiply(Fraction.ofPowerOfTen(-constant.scale()));
+  }
+
   private static FractionVector readVector(StagewriteVector vector, int rowCount) {
+    FractionVector narrowValues = readNarrowNumbers(vector, rowCount);
+    if (narrowValues != null) {
+      return narrowValues;
+    }
     FractionVector values = new FractionVector(rowCount);
     if (vector.getType() != DuckDBColumnType.VARCHAR
         && vector.getType() != DuckDBColumnType.DOUBLE) {
@@ -49,6 +66,38 @@ final class Program {
             vector.getType() == DuckDBColumnType.VARCHAR
                 ? FractionCodec.decodeFraction(vector.getString(row))
                 : convertSpecialValue(vector.getData().getDouble(Double.BYTES * row)));
+      }
+    }
+    return values;
+  }
+
+  /** Reads signed integers or decimals of 4 or 8 bytes in bulk. Returns null for other vectors. */
+  private static @Nullable FractionVector readNarrowNumbers(StagewriteVector vector, int rowCount) {
+    if (!NARROW_TYPES.contains(vector.getType())
+        || (vector.getWidthBytes() != Integer.BYTES && vector.getWidthBytes() != Long.BYTES)) {
+      return null;
+    }
+    long[] numerators = new long[rowCount];
+    if (vector.getWidthBytes() == Long.BYTES) {
+      vector.getData().asLongBuffer().get(numerators);
+    } else {
+      int[] integers = new int[rowCount];
+      vector.getData().asIntBuffer().get(integers);
+      for (int row = 0; row < rowCount; row++) {
+        numerators[row] = integers[row];
+      }
+    }
+    FractionVector values =
+        new FractionVector(
+            numerators, Fraction.ofPowerOfTen(-vector.getScale()).getNarrowDenominator());
+    for (int row = 0; vector.mayHaveNulls() && row < rowCount; row++) {
+      if (vector.isNull(row)) {
+        values.setNull(row);
+      }
+    }
+    for (long numerator : numerators) {
+      if (numerator == Long.MIN_VALUE) {
+        return null;
       }
     }
     return values;

@@ -7,8 +7,10 @@ import dev.stagewrite.sql.arithmetic.Rational;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -69,6 +71,81 @@ class FractionTest {
     values.applyOpcode(opcode, operands);
     assertThat(IntStream.range(0, rowCount).mapToObj(row -> encodeFraction(values.getValue(row))))
         .containsExactly(expected);
+  }
+
+  /** Returns a term of at most {@code bitCount} bits, which is often the greatest one. */
+  private long createTerm(int bitCount) {
+    return (random.nextInt(4) == 0 ? -1L : random.nextLong()) >>> (Long.SIZE - bitCount);
+  }
+
+  private FractionVector createNarrowVector(int rowCount) {
+    int numeratorBitCount = 1 + random.nextInt(63);
+    int denominatorBitCount = 1 + random.nextInt(63);
+    FractionVector values = new FractionVector(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      values.setTerms(
+          row,
+          (random.nextBoolean() ? 1 : -1) * createTerm(numeratorBitCount),
+          random.nextInt(5) == 0 ? 0 : Math.max(1, createTerm(denominatorBitCount)));
+    }
+    return values;
+  }
+
+  private static List<String> encodeRows(int rowCount, IntFunction<@Nullable Fraction> values) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(values)
+        .map(value -> value == null ? "NULL" : encodeFraction(value))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "MULTIPLY",
+        "DIVIDE",
+        "ROUND",
+        "TRUNCATE",
+        "DIGIT_GROUP",
+        "FINITE_OR",
+        "NON_FINITE_OR"
+      })
+  void narrowChunksComputeAsFractionsDo(Opcode opcode) {
+    int rowCount = 4;
+    int bulkCount = 0;
+    for (int round = 0; round < 4000; round++) {
+      FractionVector values = createNarrowVector(rowCount);
+      Fraction constant = createOperand(opcode);
+      boolean isConstant = round % 2 == 0 || (opcode != Opcode.MULTIPLY && opcode != Opcode.DIVIDE);
+      FractionVector operands =
+          isConstant ? new FractionVector(rowCount, constant) : createNarrowVector(rowCount);
+      List<String> expected =
+          encodeRows(
+              rowCount,
+              row -> {
+                Fraction left = values.getValue(row);
+                Fraction right = operands.getValue(row);
+                return left == null || right == null ? null : opcode.applyOperation(left, right);
+              });
+      if (isConstant) {
+        bulkCount += values.applyConstant(opcode, constant) ? 1 : 0;
+      } else {
+        values.applyOpcode(opcode, operands);
+      }
+      assertThat(encodeRows(rowCount, values::getValue)).isEqualTo(expected);
+    }
+    assertThat(bulkCount).isGreaterThan(200);
+  }
+
+  @Test
+  void encodesTermsAsFractions() {
+    FractionVector values = createNarrowVector(1000);
+    FractionCodec codec = new FractionCodec();
+    for (int row = 0; row < 1000; row++) {
+      long denominator = Math.max(1, values.getDenominator(row));
+      codec.encodeTerms(values.getNumerator(row), denominator);
+      assertThat(new String(codec.getBytes(), 0, codec.getLength(), US_ASCII))
+          .isEqualTo(encodeFraction(Fraction.of(values.getNumerator(row), denominator)));
+    }
   }
 
   @Test

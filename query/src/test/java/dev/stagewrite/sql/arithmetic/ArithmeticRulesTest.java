@@ -131,6 +131,23 @@ class ArithmeticRulesTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | 1 | SELECT id FROM t WHERE amount / days = id - 0.5
+          false | 1 | SELECT id FROM t WHERE amount / days > id - 1
+          false | 1 | SELECT count(*) FILTER (a.amount / a.days > b.id - 1) FROM t a JOIN t b USING (id)
+          true  | 2 | SELECT count(*) FROM t a JOIN t b ON a.amount / a.days > b.id - 1
+          true  | 1 | SELECT count(*) FROM t a, t b WHERE a.amount / a.days = b.id - 0.5
+          true  | 1 | SELECT count(*) FROM (SELECT a.amount / a.days = b.id - 0.5 AS f FROM t a, t b) WHERE f
+          """)
+  void encodesComparedQuotientsOnlyForJoins(boolean isEncoded, String expected, String sql) {
+    assertThat(applyRules(sql).contains("stagewrite_exact_fraction")).isEqualTo(isEncoded);
+    assertThat(queryRows(sql)).containsExactly(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"18, 2, 28", "38, 18, 100"})
   void interpolatesQuantilesAsBigDecimalDoes(int precision, int scale, int maximumBitCount) {
     Random random = new Random(1);

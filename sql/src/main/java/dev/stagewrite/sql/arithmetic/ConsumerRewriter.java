@@ -3,6 +3,7 @@ package dev.stagewrite.sql.arithmetic;
 import dev.stagewrite.engine.fraction.FractionFunction;
 import dev.stagewrite.engine.fraction.Opcode;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.arithmetic.Formula.Constant;
 import dev.stagewrite.sql.rewrite.QueryEditor;
@@ -10,6 +11,7 @@ import dev.stagewrite.sql.syntax.ComparisonType;
 import dev.stagewrite.sql.syntax.NodeMapper;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.OrderKey;
+import dev.stagewrite.sql.syntax.QueryBody.Select;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Between;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
@@ -17,14 +19,18 @@ import dev.stagewrite.sql.syntax.SqlExpression.Cast;
 import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
 import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Subquery;
+import dev.stagewrite.sql.syntax.TableSource.JoinedTables;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Rewrites the expressions that round, cast or compare a quotient. */
 final class ConsumerRewriter {
@@ -41,7 +47,11 @@ final class ConsumerRewriter {
   private final FractionColumns fractionColumns;
   private final NodeMapper rewriter;
 
+  /** The comparisons that DuckDB or the planner could use as a join's key or range. */
+  private final Set<SqlExpression> joinKeys;
+
   ConsumerRewriter(
+      AnalysisContext context,
       QueryEditor editor,
       NameResolver names,
       QuotientAnalyzer analyzer,
@@ -52,6 +62,25 @@ final class ConsumerRewriter {
     this.analyzer = analyzer;
     this.fractionColumns = fractionColumns;
     this.rewriter = rewriter;
+    joinKeys = Expressions.toIdentitySet(findJoinKeys(context));
+  }
+
+  /** An equality can reach a join from anywhere, as a Boolean column of a subquery. */
+  private static Stream<SqlExpression> findJoinKeys(AnalysisContext context) {
+    List<JoinedTables> joins = context.findNodes(JoinedTables.class);
+    if (joins.isEmpty() && context.findNodes(Subquery.class).isEmpty()) {
+      return Stream.empty();
+    }
+    Stream<Comparison> conditions =
+        Stream.concat(
+                joins.stream().map(JoinedTables::condition),
+                context.findNodes(Select.class).stream().map(Select::where))
+            .filter(Objects::nonNull)
+            .flatMap(condition -> condition.findNodes(Comparison.class).stream());
+    return Stream.concat(
+        conditions,
+        context.findNodes(Comparison.class).stream()
+            .filter(comparison -> comparison.type() == ComparisonType.COMPARE_EQUAL));
   }
 
   /** Returns the replacement of {@code expression} and all below it, if it consumes a quotient. */
@@ -103,10 +132,11 @@ final class ConsumerRewriter {
   }
 
   /** A sign is faster to compute than two fractions, but is no join key and is NULL for a NULL. */
-  private static boolean needsOnlySign(Comparison comparison) {
+  private boolean needsOnlySign(Comparison comparison) {
     return comparison.type() != ComparisonType.COMPARE_DISTINCT_FROM
         && comparison.type() != ComparisonType.COMPARE_NOT_DISTINCT_FROM
-        && !(Expressions.readsColumn(comparison.left())
+        && !(joinKeys.contains(comparison)
+            && Expressions.readsColumn(comparison.left())
             && Expressions.readsColumn(comparison.right()));
   }
 

@@ -68,7 +68,7 @@ public final class ExactArithmeticRule implements NodeMapper {
     names = new NameResolver(context);
     fractionColumns = new FractionColumns(names, this, this::getFormula);
     analyzer = new QuotientAnalyzer(context, names, fractionColumns, this);
-    consumers = new ConsumerRewriter(editor, names, analyzer, fractionColumns, this);
+    consumers = new ConsumerRewriter(context, editor, names, analyzer, fractionColumns, this);
     for (Select select : context.findNodes(Select.class)) {
       select.findOwnNodes(Star.class).forEach(star -> tablesByStar.put(star, select.from()));
     }
