@@ -1,5 +1,6 @@
 package dev.stagewrite.cli.local;
 
+import dev.stagewrite.cluster.process.CompilerOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,10 @@ public final class JvmOptions {
 
   /** Less inlining saves most of a new coordinator's compiler time (journal/rest-catalog.md). */
   private static final List<String> COORDINATOR =
-      List.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100");
+      Stream.concat(
+              Stream.of("-XX:InlineSmallCode=500", "-XX:FreqInlineSize=100"),
+              CompilerOptions.EARLY_COMPILATION.stream())
+          .toList();
 
   /** The options of a node, by the command that runs it. */
   public static final Map<String, List<String>> BY_ROLE =

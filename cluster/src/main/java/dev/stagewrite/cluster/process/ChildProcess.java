@@ -62,6 +62,7 @@ public final class ChildProcess implements AutoCloseable {
     scratch = new ScratchDirectory(scratchRoot);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(CompilerOptions.EARLY_COMPILATION);
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> !EXCLUSIVE_OPTION_PATTERN.matcher(option).lookingAt())
         .forEach(command::add);

@@ -39,7 +39,7 @@ public final class WarmUp {
   private static final long MEMORY_LIMIT_BYTES = 128L << 20;
   private static final int PLANNING_ROUND_COUNT = 8;
   private static final int PLANNING_ROWS_PER_FILE = 1000;
-  private static final int EXECUTION_ROUND_COUNT = 4;
+  private static final int EXECUTION_ROUND_COUNT = 2;
   private static final int EXECUTION_ROWS_PER_FILE = 120_000;
 
   private final Path scratchRoot;
@@ -89,7 +89,11 @@ public final class WarmUp {
 
   /** Starts to plan the samples and to run their batches. */
   public void startExecution() {
-    startThread(() -> openJobs(EXECUTION_ROWS_PER_FILE, EXECUTION_ROUND_COUNT, this::runBatches));
+    startThread(
+        () -> {
+          openJobs(EXECUTION_ROWS_PER_FILE, EXECUTION_ROUND_COUNT, this::runBatches);
+          openJobs(PLANNING_ROWS_PER_FILE, PLANNING_ROUND_COUNT, this::runBatches);
+        });
   }
 
   /** Ends the warm-up after its current plan or batch, without waiting for that. */

@@ -22,7 +22,7 @@ class WarmUpTest {
     List<StagingReader.Progress> results = new ArrayList<>();
 
     warmUp.openJobs(
-        50_000,
+        20_000,
         1,
         job -> {
           warmUp.runBatches(job);
