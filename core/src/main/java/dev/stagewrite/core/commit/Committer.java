@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -65,6 +66,7 @@ public final class Committer {
   private final IntFunction<@Nullable String> generationOfIndex;
   private final AtomicReference<@Nullable CommitBase> preparedBase = new AtomicReference<>();
   private final AtomicLong nextRefreshMillis = new AtomicLong(Long.MIN_VALUE);
+  private final AtomicBoolean hasPublishedBatch = new AtomicBoolean();
 
   /** No check of a file is older. */
   private volatile long oldestCheckMillis;
@@ -112,6 +114,13 @@ public final class Committer {
    */
   public void registerFragment(Fragment fragment) {
     job.checkFragment(fragment, generationOfIndex);
+    long nowMillis = table.getEnvironment().clock().millis();
+    // No file is checked before it is registered, so the time of earlier stages does not count.
+    if (job.getPlan().isPublished(fragment.batchIndex())
+        && !hasPublishedBatch.getAndSet(true)
+        && collector.getTotals().fileCount() == 0) {
+      oldestCheckMillis = nowMillis;
+    }
     collector.registerFragment(fragment);
   }
 

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +39,28 @@ class DelayedCommitTest {
     assertThat(manager.expireVersions(DELAY, 1, false).expiredVersions()).isEmpty();
     fixture.advanceClock(Duration.ofMillis(1));
     assertThat(manager.expireVersions(DELAY, 1, false).expiredVersions()).containsExactly(1L);
+  }
+
+  @Test
+  void timeBeforeTheFirstFileRepeatsNoCheck() {
+    Job job = fixture.openJob("job", APPEND, 2);
+    Committer committer = new Committer(job);
+    fixture.advanceClock(DELAY);
+    List<Fragment> fragments =
+        List.of(TestTable.stageBatch(job, 0, "a"), TestTable.stageBatch(job, 1, "b"));
+    List<Location> requestedFiles = new CopyOnWriteArrayList<>();
+    fixture.fault =
+        (operation, location, request) -> {
+          if (location.uri().endsWith(".parquet")) {
+            requestedFiles.add(location);
+          }
+          return request.get();
+        };
+
+    fragments.forEach(committer::addFragment);
+    committer.commitJob();
+
+    assertThat(requestedFiles).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test
