@@ -56,6 +56,12 @@ final class HotKeyStages {
     return Optional.of(StageDecision.of(stage, stageIndex, List.of(), null));
   }
 
+  /** Returns whether a stage is a step or a consumer whose selector has found no hot parts. */
+  static boolean isDecidedWithoutSteps(JobStages stages, int stageIndex) {
+    return findSelector(stages.getPlan(), stageIndex).isPresent()
+        && readHotParts(stages, stageIndex).isEmpty();
+  }
+
   /** Returns a stage as its batches run it, given the record of its selector. */
   static StagePlan applySelection(JobStages stages, int stageIndex) {
     QueryPlan plan = stages.getPlan();

@@ -1,5 +1,7 @@
 package dev.stagewrite.planner.adaptive;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
@@ -9,6 +11,7 @@ import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.ExchangeSizes;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.HotKeyRole;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.JoinFilter;
 import dev.stagewrite.plan.QueryPlan;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Writes the stage records of a job from the measured sizes of their dependencies (rule 12). Any
@@ -67,19 +71,40 @@ public final class StageResolver {
    */
   public List<Integer> resolveStages(IntPredicate isStageComplete) {
     List<Integer> resolved = new ArrayList<>();
+    Map<Integer, Supplier<Integer>> stepWrites = new HashMap<>();
     for (int stageIndex = 0; stageIndex < job.getPlan().stages().size(); stageIndex++) {
       if (job.getKnownBatchCount(stageIndex).isEmpty()
           && job.getPlan().stages().get(stageIndex).dependencies().stream()
               .allMatch(
                   dependency ->
-                      job.getKnownBatchCount(dependency).orElse(-1) == 0
+                      stepWrites.containsKey(dependency)
+                          || job.getKnownBatchCount(dependency).orElse(-1) == 0
                           || isStageComplete.test(dependency))) {
-        createRecord(stageIndex);
+        writeRecord(stageIndex, stepWrites);
         resolved.add(stageIndex);
       }
     }
+    stepWrites.values().forEach(write -> requireNonNull(write.get()));
     outputs.awaitWrites();
     return resolved;
+  }
+
+  /**
+   * Without hot parts, every process gives the steps for hot keys no batches, and their consumer
+   * does not read them. So their records, which join {@code stepWrites}, are written beside its
+   * own.
+   */
+  private void writeRecord(int stageIndex, Map<Integer, Supplier<Integer>> stepWrites) {
+    if (!HotKeyStages.isDecidedWithoutSteps(stages, stageIndex)) {
+      stepWrites.values().forEach(write -> requireNonNull(write.get()));
+      createRecord(stageIndex);
+    } else if (stages.getPlan().stages().get(stageIndex).hasRole(HotKeyRole.Type.STEP)) {
+      stepWrites.put(
+          stageIndex,
+          job.getTable().getEnvironment().parallelism().startTask(() -> createRecord(stageIndex)));
+    } else {
+      createRecord(stageIndex);
+    }
   }
 
   /**
