@@ -100,6 +100,7 @@ class AggregatedScanTest {
         "SELECT region, sum(price) AS s FROM d JOIN e ON d.small = e.small AND e.tiny > d.region GROUP BY ALL",
         "SELECT tiny, count(*) AS n FROM e WHERE small IN (SELECT small FROM d WHERE region = 1) GROUP BY ALL",
         "SELECT count(*) AS n, sum(price) AS s, avg(price) AS a, count_if(flag)::BIGINT AS c FROM e WHERE quantity * small = 9973",
+        "SELECT avg(rate::DECIMAL(5, 2)) AS a, avg(price::DECIMAL(38, 4)) AS b, avg(small) AS c FROM e",
         "SELECT count(DISTINCT tiny) AS n FROM e"
       })
   void aggregatesInScan(String sql) {
@@ -111,6 +112,7 @@ class AggregatedScanTest {
       strings = {
         "SELECT ratio, count(*) AS n FROM e WHERE ratio <> 0 GROUP BY ratio",
         "SELECT wide, count(*) AS n FROM e GROUP BY wide",
+        "SELECT avg(rate) AS a FROM e",
         "SELECT tiny, sum(ratio) AS s FROM e GROUP BY tiny",
         "SELECT id % 3 AS k, count(*) AS n FROM e GROUP BY k",
         "SELECT tiny, sum(region)::BIGINT AS s FROM e JOIN d USING (small) GROUP BY tiny",

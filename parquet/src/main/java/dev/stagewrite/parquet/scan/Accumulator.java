@@ -7,6 +7,11 @@ import java.util.Arrays;
 
 /** The state of one measure in each slot of a {@link GroupTable}. */
 final class Accumulator {
+  /**
+   * Is below every value that passes {@link TermVector#checkBounds}, at a distance that is a long.
+   */
+  private static final long LOWEST_STATE = Long.MIN_VALUE / 2;
+
   private final Function function;
   private final TermVector vector;
   private final SqlType type;
@@ -32,7 +37,7 @@ final class Accumulator {
     type = measure.type();
     maximumSum = ScanTerm.findMaximumMagnitude(type);
     inversionMask = function == Function.MIN ? -1 : 0;
-    initialState = function == Function.SUM ? 0 : Long.MIN_VALUE;
+    initialState = function == Function.SUM ? 0 : LOWEST_STATE;
   }
 
   /** Starts new groups. All earlier ones must have been taken. */
@@ -112,10 +117,8 @@ final class Accumulator {
   private static void updateMaxima(
       long[] words, long[] nulls, long mask, int[] slots, long[] maxima, int count) {
     for (int index = 0; index < count; index++) {
-      long value = words[index] ^ mask;
-      if (value > maxima[slots[index]] && nulls[index] == 0) {
-        maxima[slots[index]] = value;
-      }
+      long increase = (words[index] ^ mask) - maxima[slots[index]];
+      maxima[slots[index]] += increase & ~(increase >> 63) & (nulls[index] - 1);
     }
   }
 

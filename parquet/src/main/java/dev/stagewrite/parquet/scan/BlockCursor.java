@@ -1,12 +1,9 @@
 package dev.stagewrite.parquet.scan;
 
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.parquet.predicate.JsonFilter;
 import dev.stagewrite.parquet.predicate.ValueSet;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -178,19 +175,11 @@ final class BlockCursor implements Closeable {
   }
 
   /** Runs {@code action}, and reports a failure to decode as corruption of the active column. */
-  int runAction(BlockAction action) throws IOException {
+  int runAction(BlockAction action) {
     try {
       return action.readRows();
-    } catch (ClosedChannelException e) {
-      // An interrupt closes the channel, which says nothing about the content.
-      throw e;
-    } catch (OversizedValuesException | ValueRangeException e) {
-      throw new StagewriteException(
-          ErrorCode.FAILURE, "Cannot scan the input: " + e.getMessage(), e);
-    } catch (IOException e) {
-      throw activeReader.createCorruptException(e);
-    } catch (ArithmeticException e) {
-      throw activeReader.createCorruptException(new IOException("a timestamp is out of range", e));
+    } catch (IOException | ArithmeticException e) {
+      throw activeReader.explainFailure(e);
     }
   }
 

@@ -346,7 +346,7 @@ final class ColumnReader implements ColumnBlock, AutoCloseable {
       // An interrupt closes the channel, which says nothing about the content.
       return new UncheckedIOException(closed);
     }
-    if (failure instanceof OversizedValuesException) {
+    if (failure instanceof OversizedValuesException || failure instanceof ValueRangeException) {
       return new StagewriteException(
           ErrorCode.FAILURE, "Cannot scan the input: " + failure.getMessage(), failure);
     }
@@ -357,7 +357,7 @@ final class ColumnReader implements ColumnBlock, AutoCloseable {
   }
 
   /** Returns the error for a failure to decode the open page. */
-  StagewriteException createCorruptException(Exception cause) {
+  private StagewriteException createCorruptException(Exception cause) {
     return ParquetFooter.createCorruptException(
         pages.get(openPageIndex).source(),
         new IOException("in column '" + column.getName() + "', " + cause.getMessage(), cause));

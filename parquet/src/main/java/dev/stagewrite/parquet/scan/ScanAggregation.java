@@ -40,14 +40,18 @@ public record ScanAggregation(
         countName);
   }
 
-  /** Returns the distinct columns that the terms read. */
-  public List<ScanTerm> listInputColumns() {
+  /** Returns the distinct terms, including operands. */
+  public List<ScanTerm> listTerms() {
     return Stream.of(
             conditions.stream(), keys.stream().map(Key::term), measures.stream().map(Measure::term))
         .flatMap(terms -> terms.flatMap(ScanTerm::streamTerms))
-        .filter(term -> term.operator() == ScanTerm.Operator.COLUMN)
         .distinct()
         .toList();
+  }
+
+  /** Returns the distinct columns that the terms read. */
+  public List<ScanTerm> listInputColumns() {
+    return listTerms().stream().filter(term -> term.column() != null).toList();
   }
 
   /** Returns the result's columns: the keys, the measures and the row count. */

@@ -39,6 +39,9 @@ public final class ScanAggregator {
   /** A key with more distinct values for each row leaves too little to aggregate. */
   private static final double MAXIMUM_DISTINCT_FRACTION = 0.5;
 
+  /** Each term takes 64 KiB of a batch's heap. */
+  private static final int MAXIMUM_TERM_COUNT = 128;
+
   private final ExpressionFactory factory;
   private final boolean isUtc;
   private final String viewName;
@@ -89,6 +92,7 @@ public final class ScanAggregator {
 
   private boolean isSupported(ScanAggregation aggregation) {
     return !aggregation.listInputColumns().isEmpty()
+        && aggregation.listTerms().size() <= MAXIMUM_TERM_COUNT
         && aggregation.keys().stream()
             .map(ScanAggregation.Key::term)
             .allMatch(

@@ -15,6 +15,7 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.FetchedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.InputFilter.Operator;
+import dev.stagewrite.parquet.predicate.JsonFilter;
 import dev.stagewrite.parquet.scan.OversizedValuesException;
 import dev.stagewrite.parquet.scan.ScanFunction;
 import dev.stagewrite.parquet.scan.ScanRequest;
@@ -108,6 +109,26 @@ class ScanPropertyTest extends InputTestBase {
             "ROW_GROUP_SIZE " + chooseElement(random, List.of(4096, 100_000)));
       }
       compareReaders("duckdb.parquet", random, seed);
+    }
+  }
+
+  @Test
+  void skipsRowsThatFailJsonFilter() throws IOException {
+    fixture.writeParquet(
+        "json.parquet",
+        "SELECT json_object('id', v, 'n', v % 10)::VARCHAR AS text FROM range(9000) r(v)");
+    InputFilter condition =
+        new InputFilter(JsonFilter.FIELD_NAME, InputFilter.Operator.GT, List.of("8"));
+    try (FetchedInput fetched = fetchFile("json.parquet", List.of())) {
+      ScanRequest scan = ScanRequest.findScan(fetched, List.of()).orElseThrow();
+      scan.selectJsonFilters(
+          List.of(new JsonFilter("text", "/n", SqlType.INTEGER, List.of(condition))));
+      function.runWithFile(
+          scan.file(),
+          scan.filters(),
+          () ->
+              assertThat(queryDigest(scan.formatSelect(), "true"))
+                  .isEqualTo(queryDigest(fetched.getSelectSql(), "(text ->> 'n') = '9'")));
     }
   }
 
