@@ -26,6 +26,7 @@
     <module>executor</module>
     <module>query</module>
     <module>cluster</module>
+    <module>flight</module>
     <module>store</module>
     <module>cli</module>
     <module>spark</module>
@@ -40,6 +41,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-07T00:00:00Z</project.build.outputTimestamp>
+    <arrow.version>19.0.0</arrow.version>
     <aws.version>2.59.7</aws.version>
     <iceberg.version>1.12.0</iceberg.version>
     <jackson.version>2.22.2</jackson.version>

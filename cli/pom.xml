@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>dev.stagewrite</groupId>
+      <artifactId>stagewrite-flight</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.stagewrite</groupId>
       <artifactId>stagewrite-store</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -23,7 +23,7 @@
     <dependency>
       <groupId>org.apache.arrow</groupId>
       <artifactId>arrow-format</artifactId>
-      <version>18.3.0</version>
+      <version>${arrow.version}</version>
     </dependency>
     <dependency>
       <groupId>com.github.luben</groupId>

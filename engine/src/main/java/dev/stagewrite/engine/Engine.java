@@ -100,7 +100,7 @@ public final class Engine implements AutoCloseable {
               + Sql.quoteLiteral(settings.timeZone().replaceFirst("^UTC(?=[+-])", "GMT"))
               + "; SET Calendar = 'gregorian'; SET allowed_directories = "
               + Sql.quoteList(allowedDirectories)
-              + "; SET allowed_configs = ['disabled_optimizers', 'nested_loop_join_threshold']; SET enable_external_access = false; SET lock_configuration = true");
+              + "; SET allowed_configs = ['disabled_optimizers', 'nested_loop_join_threshold', 'jdbc_stream_results']; SET enable_external_access = false; SET lock_configuration = true");
       enableOnlyOptimizers(Optimizers.ALLOWED);
       execute(RowOrdinals.CREATE_SEQUENCE_SQL);
     } catch (SQLException e) {

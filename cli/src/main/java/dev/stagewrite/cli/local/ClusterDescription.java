@@ -20,6 +20,7 @@ public record ClusterDescription(
     int formatVersion, List<Node> nodes, Map<String, String> variables) {
   static final int FORMAT_VERSION = 1;
   private static final String FAULT_INJECTION_OPTION = "--allow-fault-injection";
+  static final String SQL_PORT_OPTION = "--sql-port";
   private static final String HOST = "127.0.0.1";
   // The S3 port, the peer port and the port after it.
   private static final int PORTS_PER_STORE = 3;
@@ -28,9 +29,11 @@ public record ClusterDescription(
   public static ClusterDescription create(Path root, ClusterSize size) {
     int storePort =
         Ports.findFreeRange(
-            size.storeCount() * PORTS_PER_STORE + size.coordinatorCount() + size.workerCount());
+            size.storeCount() * PORTS_PER_STORE + 2 * size.coordinatorCount() + size.workerCount());
     int coordinatorPort = storePort + size.storeCount() * PORTS_PER_STORE;
     int workerPort = coordinatorPort + size.coordinatorCount();
+    int sqlPort = workerPort + size.workerCount();
+    String token = UUID.randomUUID().toString();
     String peers =
         IntStream.range(0, size.storeCount())
             .mapToObj(index -> HOST + ":" + (storePort + index * PORTS_PER_STORE + 1))
@@ -49,7 +52,13 @@ public record ClusterDescription(
       nodes.add(createNode(root, "store", index, storePort + index * PORTS_PER_STORE, arguments));
     }
     for (int index = 0; index < size.coordinatorCount(); index++) {
-      nodes.add(createNode(root, "coordinator", index, coordinatorPort + index, List.of()));
+      nodes.add(
+          createNode(
+              root,
+              "coordinator",
+              index,
+              coordinatorPort + index,
+              List.of(SQL_PORT_OPTION, String.valueOf(sqlPort + index))));
     }
     for (int index = 0; index < size.workerCount(); index++) {
       nodes.add(
@@ -64,9 +73,7 @@ public record ClusterDescription(
                   "--slots",
                   String.valueOf(size.slotsPerWorker()))));
     }
-    return new ClusterDescription(
-        FORMAT_VERSION,
-        nodes,
+    Map<String, String> variables =
         new TreeMap<>(
             Map.of(
                 "AWS_ENDPOINT_URL",
@@ -84,11 +91,15 @@ public record ClusterDescription(
                 "STAGEWRITE_COORDINATORS",
                 joinEndpoints(nodes, "coordinator"),
                 "STAGEWRITE_TOKEN",
-                UUID.randomUUID().toString(),
+                token,
                 Environment.WAREHOUSE_VARIABLE,
                 "s3://warehouse",
                 "STAGEWRITE_READ_TOKEN",
-                UUID.randomUUID().toString())));
+                UUID.randomUUID().toString()));
+    variables.put(
+        "STAGEWRITE_SQL_URL",
+        "jdbc:arrow-flight-sql://" + HOST + ":" + sqlPort + "/?useEncryption=false&token=" + token);
+    return new ClusterDescription(FORMAT_VERSION, nodes, variables);
   }
 
   /** Returns the command line of a node. A description from release 0.1.0 lacks one option. */

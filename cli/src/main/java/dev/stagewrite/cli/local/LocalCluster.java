@@ -6,6 +6,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.flight.FlightSqlServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -171,8 +172,13 @@ public final class LocalCluster implements AutoCloseable {
     writePrivateFile(
         "cluster.env",
         variables.entrySet().stream()
-            .map(entry -> "export " + entry.getKey() + "=" + entry.getValue() + "\n")
+            .map(entry -> "export " + entry.getKey() + "=" + quoteForShell(entry.getValue()) + "\n")
             .collect(Collectors.joining()));
+  }
+
+  /** Only the JDBC URL has such characters, and no value has a quote. */
+  private static String quoteForShell(String value) {
+    return value.contains("&") ? "'" + value + "'" : value;
   }
 
   /** In a smaller heap, a worker's collector copies each output file several times. */
@@ -190,6 +196,9 @@ public final class LocalCluster implements AutoCloseable {
     List<String> jvmOptions = new ArrayList<>(List.of(node.getProcessMarker()));
     jvmOptions.add("-Xmx" + chooseHeapMegabytes(node) + "m");
     jvmOptions.addAll(JvmOptions.BY_ROLE.getOrDefault(node.role(), List.of()));
+    if (node.arguments().contains(ClusterDescription.SQL_PORT_OPTION)) {
+      jvmOptions.add(FlightSqlServer.JVM_OPTION);
+    }
     ProcessBuilder builder =
         JavaProcesses.prepareCommand(jvmOptions, ClusterDescription.listArguments(node), variables);
     return node.withPid(

@@ -8,18 +8,25 @@ import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.coordinator.CoordinatorSettings;
 import dev.stagewrite.cluster.http.CatalogWarmUp;
 import dev.stagewrite.cluster.http.ClusterAccess;
+import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.http.CoordinatorServer;
 import dev.stagewrite.cluster.http.ServerSettings;
+import dev.stagewrite.cluster.http.Sessions;
 import dev.stagewrite.cluster.http.TableOperations;
 import dev.stagewrite.cluster.http.UserDirectory;
 import dev.stagewrite.cluster.maintenance.MaintenanceLoop;
 import dev.stagewrite.cluster.process.CallableProcess;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.NativeLibraries;
+import dev.stagewrite.flight.FlightSqlServer;
+import dev.stagewrite.query.inspect.InspectionCluster;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +51,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
   @Option(names = "--port", paramLabel = "PORT", description = "The HTTP port (default 8100).")
   private int port = 8100;
+
+  @Option(
+      names = "--sql-port",
+      paramLabel = "PORT",
+      description = "The port of Arrow Flight SQL, for JDBC and ADBC clients (default: none).")
+  private @Nullable Integer sqlPort;
 
   @Option(
       names = "--state",
@@ -111,6 +124,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
         isInProcess
             ? new Coordinator(environment, coordinatorSettings)
             : new Coordinator(environment, coordinatorSettings, planningLimits, defaultVariables);
+    Runnable stopSqlServer =
+        startSqlServer(
+            settings, new Sessions(coordinator, settings, users), planningLimits, defaultVariables);
     TableCatalog catalog = new TableCatalog(environment, Location.parse(warehouse));
     environment.parallelism().executor().execute(() -> CatalogWarmUp.sendRequests(catalog));
     CoordinatorServer server =
@@ -135,9 +151,45 @@ public final class CoordinatorCommand implements Callable<Integer> {
     new MaintenanceLoop(environment, coordinator, catalog).startRounds(SystemTaskRunner.INSTANCE);
     ListenOptions.runUntilTerminated(
         () -> {
+          stopSqlServer.run();
           coordinator.close();
           server.close();
         });
     return 0;
+  }
+
+  /** Returns the action that stops the server. Without --sql-port, no class of Arrow is loaded. */
+  private Runnable startSqlServer(
+      ServerSettings settings,
+      Sessions sessions,
+      CallableProcess.Limits limits,
+      Map<String, String> variables) {
+    if (sqlPort == null) {
+      return () -> {};
+    }
+    if (sqlPort < 0 || sqlPort > 65_535) {
+      throw StagewriteException.ofInvalidInput(
+          "--sql-port %d must be between 0 and 65535", sqlPort);
+    }
+    // As a standby, this coordinator forwards its own requests to the active one.
+    URI endpoint =
+        URI.create(
+            (settings.certificate() == null ? "http://" : "https://") + listen.getNodeName(port));
+    Path trustedCertificates = ClusterAccess.findTrustedCertificates(System.getenv());
+    FlightSqlServer server =
+        new FlightSqlServer(
+            settings,
+            sqlPort,
+            new FlightSqlServer.Backend(
+                sessions,
+                limits,
+                variables,
+                token ->
+                    new CoordinatorClient(
+                        new ClusterAccess(List.of(endpoint), token, trustedCertificates)),
+                InspectionCluster.MINIMUM_SIZE_BYTES));
+    LoggerFactory.getLogger(CoordinatorCommand.class)
+        .info("Serving Flight SQL on {}:{}", settings.host(), server.getPort());
+    return server::close;
   }
 }

@@ -4,10 +4,8 @@ import dev.stagewrite.cluster.api.JobComparison;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.messages.RecordCache;
 import dev.stagewrite.cluster.process.CallableProcess;
-import dev.stagewrite.cluster.process.CallableProcess.ProcessEndedException;
+import dev.stagewrite.cluster.process.SupervisedProcess;
 import dev.stagewrite.cluster.statement.StatementEvaluator;
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
@@ -24,44 +22,29 @@ import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.StatementPlan;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Does everything that evaluates users' SQL in one long-lived {@link PlanningProcess}. When that
- * crashes, each of its requests is repeated in a process of its own, so only the culprit fails. If
- * it was killed because of one request, the others are repeated together in its replacement.
- */
+/** Does everything that evaluates users' SQL in a supervised {@link PlanningProcess}. */
 final class ProcessBackend implements JobBackend {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessBackend.class);
-  private static final int ISOLATED_PROCESS_LIMIT = 2;
-
-  /** Later repetitions are isolated, so that a series of cancellations cannot starve a request. */
-  private static final int SHARED_REPETITION_LIMIT = 2;
-
   private final Environment environment;
   private final RecordCache cache;
-  private final CallableProcess.Limits limits;
-  private final Map<String, String> variables;
-  private final Semaphore isolatedProcesses = new Semaphore(ISOLATED_PROCESS_LIMIT, true);
-  private CallableProcess sharedProcess;
-  private boolean isClosed;
+  private final SupervisedProcess process;
 
   ProcessBackend(
       Environment environment,
       RecordCache cache,
       CallableProcess.Limits limits,
       Map<String, String> variables) {
-    this.variables = variables;
+
     this.cache = cache;
     this.environment = environment;
-    this.limits = limits;
-    sharedProcess = new CallableProcess(PlanningProcess.class, limits, variables);
+
+    process =
+        new SupervisedProcess(
+            "planning", () -> new CallableProcess(PlanningProcess.class, limits, variables));
+    process.startProcess();
   }
 
   @Override
@@ -141,66 +124,15 @@ final class ProcessBackend implements JobBackend {
   }
 
   private <T> T sendRequest(
-      PlanningProcess.Request body,
+      PlanningProcess.Request request,
       @Nullable UserRights rights,
       Class<T> resultType,
       BooleanSupplier isCancelled) {
-    PlanningProcess.Call request = new PlanningProcess.Call(body, rights);
-    try {
-      for (int repetitionCount = 0; ; repetitionCount++) {
-        try {
-          return getSharedProcess().callHandler(request, resultType, isCancelled);
-        } catch (ProcessEndedException e) {
-          getSharedProcess();
-          LOGGER.warn("The planning process {}", e.getMessage());
-          if (!e.hasKnownCause() || repetitionCount == SHARED_REPETITION_LIMIT) {
-            return sendIsolatedRequest(request, resultType, isCancelled);
-          }
-          checkNotCancelled(isCancelled);
-        }
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new StagewriteException(ErrorCode.FAILURE, "Planning was interrupted", e);
-    }
-  }
-
-  private <T> T sendIsolatedRequest(
-      PlanningProcess.Call request, Class<T> resultType, BooleanSupplier isCancelled)
-      throws InterruptedException {
-    do {
-      checkNotCancelled(isCancelled);
-    } while (!isolatedProcesses.tryAcquire(1, TimeUnit.SECONDS));
-    try (CallableProcess process = new CallableProcess(PlanningProcess.class, limits, variables)) {
-      return process.callHandler(request, resultType, isCancelled);
-    } catch (ProcessEndedException e) {
-      throw new StagewriteException(
-          ErrorCode.INVALID_INPUT, "The process that handled only this query " + e.getMessage(), e);
-    } finally {
-      isolatedProcesses.release();
-    }
-  }
-
-  private static void checkNotCancelled(BooleanSupplier isCancelled) {
-    if (isCancelled.getAsBoolean()) {
-      throw StagewriteException.of(ErrorCode.FAILURE, "The request was cancelled");
-    }
-  }
-
-  /** Replaces a process that has ended. */
-  private synchronized CallableProcess getSharedProcess() {
-    if (isClosed) {
-      throw StagewriteException.of(ErrorCode.FAILURE, "The coordinator is stopping");
-    }
-    if (sharedProcess.hasEnded()) {
-      sharedProcess = new CallableProcess(PlanningProcess.class, limits, variables);
-    }
-    return sharedProcess;
+    return process.sendRequest(new PlanningProcess.Call(request, rights), resultType, isCancelled);
   }
 
   @Override
-  public synchronized void close() {
-    isClosed = true;
-    sharedProcess.close();
+  public void close() {
+    process.close();
   }
 }

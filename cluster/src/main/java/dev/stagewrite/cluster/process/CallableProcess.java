@@ -1,6 +1,9 @@
 package dev.stagewrite.cluster.process;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BinaryNode;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.ErrorCode;
@@ -9,18 +12,24 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.engine.ScratchSpace;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +37,24 @@ import org.jspecify.annotations.Nullable;
 public final class CallableProcess implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long CANCELLATION_TIMEOUT_MILLIS = 3000;
+
+  /**
+   * Killing the process fails its other streams, and a cancelled call may be fetching a large file.
+   */
+  private static final long STREAM_CANCELLATION_TIMEOUT_MILLIS = 60_000;
+
+  /**
+   * The chunks of one call that the parent may hold: one is consumed while the next is in transit.
+   */
+  private static final int CHUNK_WINDOW_SIZE = 2;
+
   private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
   private static final long REQUIRED_SCRATCH_BYTES = 256 << 20;
 
   private final Limits limits;
   private final ChildProcess process;
   private final AtomicLong nextCallId = new AtomicLong();
-  private final Map<Long, CompletableFuture<Message>> responses = new ConcurrentHashMap<>();
+  private final Map<Long, BlockingQueue<Message>> responses = new ConcurrentHashMap<>();
   private final CompletableFuture<Exit> exit = new CompletableFuture<>();
 
   /** The process is killed when its memory, or the duration of one call, passes its limit. */
@@ -68,7 +88,54 @@ public final class CallableProcess implements AutoCloseable {
 
   private record Exit(String reason, boolean hasKnownCause) {}
 
-  private record Message(long callId, @Nullable JsonNode value, @Nullable Failure failure) {}
+  private enum Kind {
+    CALL,
+    CHUNK,
+    ACKNOWLEDGEMENT,
+    CANCELLATION,
+    RESULT
+  }
+
+  private record Message(
+      long callId, Kind kind, @Nullable JsonNode value, @Nullable Failure failure) {
+    Message(long callId, Kind kind) {
+      this(callId, kind, null, null);
+    }
+  }
+
+  /** A call as its handler sees it. */
+  public static final class Call {
+    private final long id;
+    private final Semaphore window = new Semaphore(CHUNK_WINDOW_SIZE);
+    private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+
+    private Call(long id) {
+      this.id = id;
+    }
+
+    /** Sends a part of the result, once the parent has consumed the earlier ones. */
+    public void sendChunk(byte[] chunk) {
+      window.acquireUninterruptibly();
+      if (cancellation.isDone()) {
+        window.release();
+        throw createCancellationFailure();
+      }
+      ParentConnection.sendMessage(new Message(id, Kind.CHUNK, BinaryNode.valueOf(chunk), null));
+    }
+
+    /** Runs {@code listener} when the parent cancels the call, or now if it has. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The parent kills a process that ignores it.
+    public void addCancellationListener(Runnable listener) {
+      cancellation.thenRun(listener);
+    }
+
+    private void receiveSignal(Kind kind) {
+      if (kind == Kind.CANCELLATION) {
+        cancellation.complete(true);
+      }
+      window.release();
+    }
+  }
 
   /** Starts {@code mainClass}, which must call {@link #serveCalls}. */
   public CallableProcess(Class<?> mainClass, Limits limits, Map<String, String> variables) {
@@ -83,29 +150,46 @@ public final class CallableProcess implements AutoCloseable {
             Message.class,
             response ->
                 responses
-                    .getOrDefault(response.callId(), new CompletableFuture<>())
-                    .complete(response),
+                    .getOrDefault(response.callId(), new LinkedBlockingQueue<>())
+                    .add(response),
             status -> exit.complete(new Exit("crashed with " + status, false)));
   }
 
   /** Answers the parent's calls, each on its own thread. Does not return. */
   public static <T> void serveCalls(Class<T> requestType, Function<T, Object> handler) {
+    serveCalls(requestType, (request, call) -> handler.apply(request));
+  }
+
+  /** As above, for a handler that streams its result or can be cancelled. */
+  public static <T> void serveCalls(Class<T> requestType, BiFunction<T, Call, Object> handler) {
     Executor threads =
         Executors.newCachedThreadPool(Parallelism.createThreadFactory("stagewrite-call"));
+    Map<Long, Call> calls = new ConcurrentHashMap<>();
     ParentConnection.receiveMessages(
         Message.class,
-        call ->
-            threads.execute(
-                () -> {
-                  try {
-                    Object result =
-                        handler.apply(Json.MAPPER.convertValue(call.value(), requestType));
-                    ParentConnection.sendMessage(
-                        new Message(call.callId(), Json.MAPPER.valueToTree(result), null));
-                  } catch (RuntimeException | Error e) {
-                    ParentConnection.sendMessage(new Message(call.callId(), null, Failure.of(e)));
-                  }
-                }));
+        message -> {
+          if (message.kind() != Kind.CALL) {
+            Optional.ofNullable(calls.get(message.callId()))
+                .ifPresent(call -> call.receiveSignal(message.kind()));
+            return;
+          }
+          Call call = new Call(message.callId());
+          calls.put(call.id, call);
+          threads.execute(
+              () -> {
+                try {
+                  Object result =
+                      handler.apply(Json.MAPPER.convertValue(message.value(), requestType), call);
+                  ParentConnection.sendMessage(
+                      new Message(call.id, Kind.RESULT, Json.MAPPER.valueToTree(result), null));
+                } catch (RuntimeException | Error e) {
+                  ParentConnection.sendMessage(
+                      new Message(call.id, Kind.RESULT, null, Failure.of(e)));
+                } finally {
+                  calls.remove(call.id);
+                }
+              });
+        });
   }
 
   /**
@@ -114,41 +198,70 @@ public final class CallableProcess implements AutoCloseable {
    */
   public <T> T callHandler(Object request, Class<T> resultType, BooleanSupplier isCancelled)
       throws ProcessEndedException, InterruptedException {
+    return callHandler(request, resultType, isCancelled, null);
+  }
+
+  /**
+   * As above. {@code chunkConsumer} gets what the handler streams; it may block, and must not fail.
+   * Each chunk restarts the timeout.
+   */
+  <T> T callHandler(
+      Object request,
+      Class<T> resultType,
+      BooleanSupplier isCancelled,
+      @Nullable Consumer<byte[]> chunkConsumer)
+      throws ProcessEndedException, InterruptedException {
     long callId = nextCallId.getAndIncrement();
-    CompletableFuture<Message> future = new CompletableFuture<>();
-    responses.put(callId, future);
+    BlockingQueue<Message> queue = new LinkedBlockingQueue<>();
+    responses.put(callId, queue);
     try {
-      process.sendMessage(new Message(callId, Json.MAPPER.valueToTree(request), null));
-      Message response = awaitResponse(future, isCancelled);
+      process.sendMessage(new Message(callId, Kind.CALL, Json.MAPPER.valueToTree(request), null));
+      long timeoutMillis =
+          chunkConsumer == null ? CANCELLATION_TIMEOUT_MILLIS : STREAM_CANCELLATION_TIMEOUT_MILLIS;
+      Message response = awaitResponse(callId, queue, isCancelled, timeoutMillis);
+      while (response.kind() == Kind.CHUNK) {
+        requireNonNull(chunkConsumer).accept(requireNonNull(response.value()).binaryValue());
+        process.sendMessage(
+            new Message(
+                callId, isCancelled.getAsBoolean() ? Kind.CANCELLATION : Kind.ACKNOWLEDGEMENT));
+        checkMemory();
+        response = awaitResponse(callId, queue, isCancelled, timeoutMillis);
+      }
       if (response.failure() != null) {
         throw response.failure().toException();
       }
       return Json.MAPPER.convertValue(response.value(), resultType);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     } finally {
       responses.remove(callId);
     }
   }
 
-  private Message awaitResponse(CompletableFuture<Message> future, BooleanSupplier isCancelled)
+  private Message awaitResponse(
+      long callId,
+      BlockingQueue<Message> queue,
+      BooleanSupplier isCancelled,
+      long cancellationTimeoutMillis)
       throws ProcessEndedException, InterruptedException {
     long cancelledMillis = 0;
     for (long waitedMillis = 0;
         waitedMillis < limits.timeout().toMillis();
         waitedMillis += POLL_INTERVAL_MILLIS) {
-      try {
-        return future.get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException | ExecutionException e) {
-        if (process.readResidentBytes() > limits.memoryBytes()) {
-          killProcess(
-              "passed its memory limit of " + ByteSizes.formatSize(limits.memoryBytes()), false);
-        }
-        cancelledMillis += isCancelled.getAsBoolean() ? POLL_INTERVAL_MILLIS : 0;
-        if (cancelledMillis > CANCELLATION_TIMEOUT_MILLIS) {
-          killProcess("was killed after the cancellation of a call", true);
-        }
-        if (hasEnded()) {
-          throw new ProcessEndedException(exit.join());
-        }
+      Message response = queue.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      if (response != null) {
+        return response;
+      }
+      checkMemory();
+      if (isCancelled.getAsBoolean()) {
+        process.sendMessage(new Message(callId, Kind.CANCELLATION));
+        cancelledMillis += POLL_INTERVAL_MILLIS;
+      }
+      if (cancelledMillis > cancellationTimeoutMillis) {
+        killProcess("was killed after the cancellation of a call", true);
+      }
+      if (hasEnded()) {
+        throw new ProcessEndedException(exit.join());
       }
     }
     killProcess("was killed after the timeout of another call", true);
@@ -156,6 +269,18 @@ public final class CallableProcess implements AutoCloseable {
         ErrorCode.INVALID_INPUT,
         "The request did not end within timeoutSeconds=%d",
         limits.timeout().toSeconds());
+  }
+
+  private void checkMemory() {
+    if (process.readResidentBytes() > limits.memoryBytes()) {
+      killProcess(
+          "passed its memory limit of " + ByteSizes.formatSize(limits.memoryBytes()), false);
+    }
+  }
+
+  /** Returns the failure of a call whose caller has cancelled it. */
+  public static StagewriteException createCancellationFailure() {
+    return StagewriteException.of(ErrorCode.FAILURE, "The request was cancelled");
   }
 
   private void killProcess(String reason, boolean hasKnownCause) {

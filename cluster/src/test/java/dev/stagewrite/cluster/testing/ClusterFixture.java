@@ -327,7 +327,8 @@ public final class ClusterFixture implements AutoCloseable {
                 return request.apply(environment.store());
               }
             })
-        .withCatalogs(environment.catalogs());
+        .withCatalogs(environment.catalogs())
+        .withWarehouse(getWarehouse());
   }
 
   @Override

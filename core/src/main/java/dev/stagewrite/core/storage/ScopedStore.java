@@ -1,5 +1,6 @@
 package dev.stagewrite.core.storage;
 
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

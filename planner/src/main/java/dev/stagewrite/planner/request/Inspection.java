@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobId the job whose result is {@code t}, and whose inputs are visible; null if {@code t}
  *     is the whole version
  * @param baseVersion the version that is visible as {@code base} beside a job's result
- * @param rowLimit the most rows to return
+ * @param rowLimit the most rows to return, or {@link #NO_ROW_LIMIT}
  */
 public record Inspection(
     @Nullable Location metadataFile,
@@ -25,6 +25,9 @@ public record Inspection(
     @Nullable String jobId,
     long baseVersion,
     int rowLimit) {
+  /** The limit of a result that is streamed. */
+  public static final int NO_ROW_LIMIT = Integer.MAX_VALUE;
+
   /** Refuses a negative limit. */
   public Inspection {
     if (rowLimit < 0) {

@@ -196,7 +196,7 @@ public record QueryRequest(
     return copyWith(options -> options.jsonOptions = value);
   }
 
-  QueryRequest withInspection(Inspection value) {
+  public QueryRequest withInspection(Inspection value) {
     return copyWith(options -> options.inspection = value);
   }
 

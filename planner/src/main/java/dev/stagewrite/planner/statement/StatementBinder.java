@@ -125,18 +125,11 @@ public final class StatementBinder {
     if (statement instanceof Statement.Insert insert) {
       return createBinding(
           request.withSql(
-              "INSERT INTO %s %s %s %s"
-                  .formatted(
-                      insert.table().parts().stream()
-                          .map(Sql::quoteIdentifier)
-                          .collect(Collectors.joining(".")),
-                      insert.isByName() ? "BY NAME" : "",
-                      insert.columns().isEmpty()
-                          ? ""
-                          : insert.columns().stream()
-                              .map(Sql::quoteIdentifier)
-                              .collect(Collectors.joining(", ", "(", ")")),
-                      resolver.resolveQuery(insert.query(), name -> true))));
+              insert.formatSql(
+                  insert.table().parts().stream()
+                      .map(Sql::quoteIdentifier)
+                      .collect(Collectors.joining(".")),
+                  resolver.resolveQuery(insert.query(), name -> true))));
     }
     return bindChange(statement.table());
   }

@@ -10,10 +10,13 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.planner.QueryPlanner;
+import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.guard.SummarizeExpander;
+import dev.stagewrite.sql.syntax.Query;
+import dev.stagewrite.sql.syntax.SqlParser;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +27,20 @@ public final class InspectionPlanner {
   /** The columns of the query. The job itself writes their text, which every type has. */
   static final String COLUMNS_ATTACHMENT = "columns";
 
+  private static final long UNREACHABLE_ROW_COUNT = 1L << 50;
+
   private InspectionPlanner() {}
+
+  /** A LIMIT also makes one batch write the rows in their order, which a sorted result needs. */
+  private static String formatLimit(Engine engine, String sql, int rowLimit) {
+    if (rowLimit != Inspection.NO_ROW_LIMIT) {
+      return " LIMIT " + (rowLimit + 1L);
+    }
+    return SqlParser.parseQuery(engine, sql).findNodes(Query.class).stream()
+            .allMatch(node -> node.listSortKeys().isEmpty())
+        ? ""
+        : " LIMIT " + UNREACHABLE_ROW_COUNT;
+  }
 
   /** Defines the job of a request that has an inspection. */
   public static JobDefinition defineJob(
@@ -53,12 +69,12 @@ public final class InspectionPlanner {
       String sql = SelectStatement.parse(engine, expandedSql).sql();
       Map<String, InputSource> sources = query.openSources(engine, sql);
       List<Column> columns =
-          new LocalQuery(environment, engine, sql, sources).describeResult().columns();
+          new LocalQuery(environment, engine, sql, sources, null).describeColumns();
       JobDefinition job =
           query.defineJob(
               new QueryPlanner(environment, slotCount),
-              "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM (FROM (%s) LIMIT %s)"
-                  .formatted(sql, query.getRowLimit() + 1L),
+              "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM (FROM (%s)%s)"
+                  .formatted(sql, formatLimit(engine, sql, query.getRowLimit())),
               sources);
       return new JobDefinition(
           job.mode(),

@@ -6,7 +6,10 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Optimizers;
+import dev.stagewrite.engine.PhysicalSettings;
 import dev.stagewrite.engine.ScratchDirectory;
+import dev.stagewrite.engine.Sql;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.FetchedInput;
@@ -18,6 +21,7 @@ import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.order.UndividedQueries;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
+import dev.stagewrite.sql.statement.SqlLexer;
 import dev.stagewrite.sql.syntax.Modifier.Limit;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
@@ -36,8 +40,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,15 +56,29 @@ final class LocalQuery {
 
   private static final int FILE_COUNT_FACTOR = 8;
 
+  /** A part is fetched in a fraction of a second, which is the delay of its first row. */
+  private static final long PART_SIZE_BYTES = 32_000_000;
+
   private final Environment environment;
   private final Engine engine;
   private final String sql;
   private final Query query;
+  private final boolean hasWindow;
+  private final @Nullable Supplier<QueryPlan> planner;
   private final Map<String, InputSource> sources;
   private final Map<String, Set<String>> columnsRead = new HashMap<>();
   private final Map<String, Set<List<InputFilter>>> scanFilters = new HashMap<>();
 
-  LocalQuery(Environment environment, Engine engine, String sql, Map<String, InputSource> sources) {
+  /** Without a {@code planner}, the query reads every file. */
+  LocalQuery(
+      Environment environment,
+      Engine engine,
+      String sql,
+      Map<String, InputSource> sources,
+      @Nullable Supplier<QueryPlan> planner) {
+    this.planner = planner;
+    // The rewrite may replace a window function by other calls.
+    this.hasWindow = SqlLexer.listTokens(sql).stream().anyMatch(token -> token.matches("OVER"));
     this.environment = environment;
     this.engine = engine;
     Map<String, List<Column>> schemas = new HashMap<>();
@@ -70,35 +90,24 @@ final class LocalQuery {
     this.sources = sources;
   }
 
-  /** Runs the query over empty tables. Invalid SQL fails here, before anything is fetched. */
-  QueryResult describeResult() {
-    return readEmptyTables(1);
+  /** Binds the query over empty tables. Invalid SQL fails here, before anything is fetched. */
+  List<Column> describeColumns() {
+    return readColumns(
+        createEmptyInputs(), Map.of(), () -> engine.describeQuery(Sql.formatSubquery(sql)));
   }
 
-  private QueryResult readEmptyTables(int rowLimit) {
-    return readRows(
-        sources.entrySet().stream()
-            .map(
-                source ->
-                    PinnedInput.ofParquet(
-                        source.getKey(), source.getValue().getColumns(), List.of()))
-            .toList(),
-        rowLimit);
+  private List<PinnedInput> createEmptyInputs() {
+    return sources.entrySet().stream()
+        .map(
+            source ->
+                PinnedInput.ofParquet(source.getKey(), source.getValue().getColumns(), List.of()))
+        .toList();
   }
 
   /** Returns empty if the query needs files of more than {@code sizeLimitBytes}. */
-  Optional<QueryResult> runQuery(Supplier<QueryPlan> planner, int rowLimit, long sizeLimitBytes) {
-    if (isDescribeStatement()) {
-      return Optional.of(readEmptyTables(rowLimit));
-    }
-    boolean isAggregate = !describeResult().rows().isEmpty();
-    if (sources.values().stream().mapToLong(InputSource::sumSizeBytes).sum()
-        > Math.min(sizeLimitBytes, MINIMUM_PRUNED_BYTES)) {
-      collectScans(planner);
-    }
-    List<PinnedInput> inputs = sources.keySet().stream().map(this::pinInput).toList();
-    OptionalLong sqlLimit =
-        isAggregate || inputs.size() != 1 ? OptionalLong.empty() : findRowLocalLimit();
+  Optional<QueryResult> runQuery(int rowLimit, long sizeLimitBytes) {
+    List<PinnedInput> inputs = pinInputs(sizeLimitBytes);
+    OptionalLong sqlLimit = findRowLocalLimit(inputs);
     for (int fileCount = 1;
         sqlLimit.isPresent() && fileCount < inputs.get(0).files().size();
         fileCount *= FILE_COUNT_FACTOR) {
@@ -111,9 +120,86 @@ final class LocalQuery {
         return Optional.of(result);
       }
     }
-    return inputs.stream().mapToLong(PinnedInput::sumSizeBytes).sum() > sizeLimitBytes
+    return sumSizeBytes(inputs) > sizeLimitBytes
         ? Optional.empty()
         : Optional.of(readRows(inputs, rowLimit));
+  }
+
+  /**
+   * Writes nothing and returns false if the query needs a job. One that keeps every row of a table
+   * needs none at any size, because its client is slower than one engine, and may stop after a few
+   * rows.
+   */
+  boolean streamRows(long sizeLimitBytes, RowSink sink) {
+    List<PinnedInput> inputs = pinInputs(sizeLimitBytes);
+    OptionalLong sqlLimit = findRowLocalLimit(inputs);
+    boolean isLarge = sumSizeBytes(inputs) > sizeLimitBytes;
+    if (sqlLimit.isEmpty() || (isLarge && ((Select) query.body()).where() != null)) {
+      if (!isLarge) {
+        writeRows(inputs, "", sink);
+      }
+      return !isLarge;
+    }
+    for (PinnedInput part : splitInput(inputs.get(0))) {
+      long remainingRowCount = sqlLimit.getAsLong() - sink.getRowCount();
+      writeRows(
+          List.of(part),
+          sqlLimit.getAsLong() == Long.MAX_VALUE ? "" : " LIMIT " + remainingRowCount,
+          sink);
+      if (sink.getRowCount() == sqlLimit.getAsLong()) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  /** Returns at least one part. Each has consecutive files, and fits a scratch directory. */
+  static List<PinnedInput> splitInput(PinnedInput input) {
+    List<PinnedInput> parts = new ArrayList<>();
+    List<InputFile> files = new ArrayList<>();
+    long sizeBytes = 0;
+    for (InputFile file : input.files()) {
+      if (!files.isEmpty() && sizeBytes + file.sizeBytes() > PART_SIZE_BYTES) {
+        parts.add(input.withFiles(files));
+        files = new ArrayList<>();
+        sizeBytes = 0;
+      }
+      files.add(file);
+      sizeBytes += file.sizeBytes();
+    }
+    parts.add(input.withFiles(files));
+    return parts;
+  }
+
+  private void writeRows(List<PinnedInput> inputs, String limitClause, RowSink sink) {
+    long earlierRowCount = sink.getRowCount();
+    readNeededColumns(
+        inputs,
+        () -> sink.getRowCount() == earlierRowCount,
+        () -> {
+          String rowsSql = QueryResult.formatGuardedSource(engine, sql) + limitClause;
+          PhysicalSettings.chooseSettings(engine, rowsSql, Optimizers.ALLOWED)
+              .applySettings(engine);
+          sink.writeRows(engine, rowsSql, engine.describeQuery(Sql.formatSubquery(sql)));
+          return sink;
+        });
+  }
+
+  private static long sumSizeBytes(List<PinnedInput> inputs) {
+    return inputs.stream().mapToLong(PinnedInput::sumSizeBytes).sum();
+  }
+
+  private List<PinnedInput> pinInputs(long sizeLimitBytes) {
+    if (isDescribeStatement()) {
+      return createEmptyInputs();
+    }
+    if (planner != null
+        && sources.values().stream().mapToLong(InputSource::sumSizeBytes).sum()
+            > Math.min(sizeLimitBytes, MINIMUM_PRUNED_BYTES)) {
+      describeColumns();
+      collectScans(planner);
+    }
+    return sources.keySet().stream().map(this::pinInput).toList();
   }
 
   /** Returns whether the query reads only the result of DESCRIBE, which needs no rows. */
@@ -163,18 +249,20 @@ final class LocalQuery {
   /**
    * Returns the most rows of a query whose result over more files only has more rows at its end.
    */
-  private OptionalLong findRowLocalLimit() {
+  private OptionalLong findRowLocalLimit(List<PinnedInput> inputs) {
     boolean isRowLocal =
-        query.body() instanceof Select select
+        inputs.size() == 1
+            && !hasWindow
+            && query.body() instanceof Select select
             && select.from().source() instanceof NamedTable
             && select.from().sample() == null
             && select.equals(new Select(select.items(), select.from()).withWhere(select.where()))
             && query.findNodes(Query.class).size() == 1
             && !query.hasNode(
                 Call.class,
-                call ->
-                    call.over() != null
-                        || call.getName().matches("unnest|unlist|.*_table|generate_subscripts"));
+                call -> call.getName().matches("unnest|unlist|.*_table|generate_subscripts"))
+            // An aggregate has a row over empty tables.
+            && readRows(createEmptyInputs(), 1).rows().isEmpty();
     if (isRowLocal && query.modifiers().isEmpty()) {
       return OptionalLong.of(Long.MAX_VALUE);
     }
@@ -189,21 +277,26 @@ final class LocalQuery {
         : OptionalLong.empty();
   }
 
-  /** This engine may read a column that a stage would not, which is an error outside TRY. */
   private QueryResult readRows(List<PinnedInput> inputs, int rowLimit) {
+    return readNeededColumns(inputs, () -> true, () -> QueryResult.read(engine, sql, rowLimit));
+  }
+
+  /** This engine may read a column that a stage would not, which is an error outside TRY. */
+  private <T> T readNeededColumns(
+      List<PinnedInput> inputs, BooleanSupplier canRepeat, Supplier<T> reader) {
     try {
       return readColumns(
-          inputs, sql.matches("(?is).*\\btry\\b.*") ? Map.of() : columnsRead, rowLimit);
+          inputs, sql.matches("(?is).*\\btry\\b.*") ? Map.of() : columnsRead, reader);
     } catch (StagewriteException e) {
-      if (!FetchedInput.isUnfetchedColumnFailure(e)) {
+      if (!FetchedInput.isUnfetchedColumnFailure(e) || !canRepeat.getAsBoolean()) {
         throw e;
       }
-      return readColumns(inputs, Map.of(), rowLimit);
+      return readColumns(inputs, Map.of(), reader);
     }
   }
 
-  private QueryResult readColumns(
-      List<PinnedInput> inputs, Map<String, Set<String>> columns, int rowLimit) {
+  private <T> T readColumns(
+      List<PinnedInput> inputs, Map<String, Set<String>> columns, Supplier<T> reader) {
     InputFetcher fetcher = new InputFetcher(environment, ScratchDirectory.chooseDefaultRoot());
     List<FetchedInput> copies = new ArrayList<>();
     try {
@@ -212,7 +305,7 @@ final class LocalQuery {
             fetcher.fetchInput(input, columns.getOrDefault(input.name(), input.listColumnNames())));
       }
       copies.forEach(copy -> copy.attachView(engine));
-      return QueryResult.read(engine, sql, rowLimit);
+      return reader.get();
     } catch (StagewriteException e) {
       throw copies.stream()
           .map(copy -> copy.explainFailure(e))

@@ -32,8 +32,7 @@ public record QueryResult(
   static QueryResult read(Engine engine, String sql, List<Column> columns, int rowLimit) {
     String limitedSql =
         "SELECT CAST(COLUMNS(*) AS VARCHAR) "
-            + Sql.formatSubquery(
-                RangeJoinGuard.rewriteSql(engine, AggregateOrderGuard.rewriteSql(engine, sql)))
+            + formatGuardedSource(engine, sql)
             + " LIMIT "
             + (rowLimit + 1L);
     PhysicalSettings.chooseSettings(engine, limitedSql, Optimizers.ALLOWED).applySettings(engine);
@@ -52,6 +51,12 @@ public record QueryResult(
             });
     return new QueryResult(
         columns, rows.subList(0, Math.min(rowLimit, rows.size())), rows.size() > rowLimit);
+  }
+
+  /** Returns the FROM clause of the rows of {@code sql}, with the guards that one engine needs. */
+  static String formatGuardedSource(Engine engine, String sql) {
+    return Sql.formatSubquery(
+        RangeJoinGuard.rewriteSql(engine, AggregateOrderGuard.rewriteSql(engine, sql)));
   }
 
   private static Object parseValue(SqlType type, String text) {

@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
@@ -44,6 +46,9 @@ public final class TableQuery implements QueryEvaluator {
   public static final int DEFAULT_ROW_LIMIT = 10_000;
 
   private final Environment environment;
+
+  /** {@code input} has the text of {@code columns}. */
+  private record StagedResult(List<Column> columns, PinnedInput input) {}
 
   public TableQuery(Environment environment) {
     this.environment = environment.openScope();
@@ -127,10 +132,27 @@ public final class TableQuery implements QueryEvaluator {
 
   @Override
   public Optional<QueryResult> runLocally(QueryRequest request, long sizeLimitBytes) {
-    return DeepQueries.runTask(request.sql(), () -> runOnEngine(request, sizeLimitBytes));
+    int rowLimit = Objects.requireNonNull(request.inspection()).rowLimit();
+    return useQuery(request, engine -> {}, query -> query.runQuery(rowLimit, sizeLimitBytes));
   }
 
-  private Optional<QueryResult> runOnEngine(QueryRequest request, long sizeLimitBytes) {
+  /** Returns the columns of the request's query without running it. */
+  public List<Column> describeColumns(QueryRequest request) {
+    return useQuery(request, engine -> {}, LocalQuery::describeColumns);
+  }
+
+  /** Writes the whole result to {@code sink}, or nothing and returns false if it needs a job. */
+  public boolean streamLocally(QueryRequest request, long sizeLimitBytes, RowSink sink) {
+    return useQuery(request, sink::registerEngine, query -> query.streamRows(sizeLimitBytes, sink));
+  }
+
+  private <T> T useQuery(
+      QueryRequest request, Consumer<Engine> engineListener, Function<LocalQuery, T> action) {
+    return DeepQueries.runTask(request.sql(), () -> runOnEngine(request, engineListener, action));
+  }
+
+  private <T> T runOnEngine(
+      QueryRequest request, Consumer<Engine> engineListener, Function<LocalQuery, T> action) {
     InspectedQuery query = new InspectedQuery(environment, request);
     Session session = query.getSession();
     // A planning process is killed at twice its heap, so the engine must spill before that.
@@ -139,21 +161,54 @@ public final class TableQuery implements QueryEvaluator {
             AggregateOrderGuard.limitThreads(
                     EngineSettings.ofAllCores(ScratchDirectory.chooseDefaultRoot()), request.sql())
                 .withMemoryLimitBytes(Runtime.getRuntime().maxMemory()))) {
+      engineListener.accept(engine);
       Map<String, InputSource> sources = query.openSources(engine, request.sql());
-      return new LocalQuery(environment, engine, request.sql(), sources)
-          .runQuery(
+      return action.apply(
+          new LocalQuery(
+              environment,
+              engine,
+              request.sql(),
+              sources,
               () ->
                   QueryPlan.parsePlan(
                       query
                           .defineJob(new QueryPlanner(environment), request.sql(), sources)
-                          .producer()),
-              query.getRowLimit(),
-              sizeLimitBytes);
+                          .producer())));
     }
   }
 
   @Override
   public QueryResult readStagedRows(QueryRequest request) {
+    StagedResult result = loadStagedResult(request);
+    try (Engine engine = new Engine(ScratchDirectory.chooseDefaultRoot(), 1);
+        FetchedInput rows = fetchRows(result.input())) {
+      return QueryResult.read(
+          engine,
+          rows.getSelectSql(),
+          result.columns(),
+          Objects.requireNonNull(request.inspection()).rowLimit());
+    }
+  }
+
+  /** Writes the rows that the request's job has staged to {@code sink}, one file at a time. */
+  public void streamStagedRows(QueryRequest request, RowSink sink) {
+    StagedResult result = loadStagedResult(request);
+    try (Engine engine = new Engine(ScratchDirectory.chooseDefaultRoot(), 1)) {
+      sink.registerEngine(engine);
+      for (PinnedInput part : LocalQuery.splitInput(result.input())) {
+        try (FetchedInput rows = fetchRows(part)) {
+          sink.writeRows(engine, rows.getSelectSql(), result.columns());
+        }
+      }
+    }
+  }
+
+  private FetchedInput fetchRows(PinnedInput input) {
+    return new InputFetcher(environment, ScratchDirectory.chooseDefaultRoot())
+        .fetchInput(input, input.listColumnNames());
+  }
+
+  private StagedResult loadStagedResult(QueryRequest request) {
     Job job = Job.load(Table.at(environment, request.table()), request.jobId());
     List<Column> columns =
         List.of(
@@ -170,15 +225,6 @@ public final class TableQuery implements QueryEvaluator {
                 .listStagedFiles().stream()
                     .map(file -> new InputFile(file.location(), file.sizeBytes(), null))
                     .toList());
-    try (Engine engine = new Engine(ScratchDirectory.chooseDefaultRoot(), 1);
-        FetchedInput rows =
-            new InputFetcher(environment, ScratchDirectory.chooseDefaultRoot())
-                .fetchInput(input, input.listColumnNames())) {
-      return QueryResult.read(
-          engine,
-          rows.getSelectSql(),
-          columns,
-          Objects.requireNonNull(request.inspection()).rowLimit());
-    }
+    return new StagedResult(columns, input);
   }
 }

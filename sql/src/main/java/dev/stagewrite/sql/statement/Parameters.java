@@ -75,10 +75,10 @@ public final class Parameters {
   }
 
   /**
-   * DuckDB replaces Unicode spaces outside quotes before it parses, and a quote in a block comment
-   * misleads it about what is outside. So they become escape sequences.
+   * Returns a string literal. DuckDB replaces Unicode spaces outside quotes before it parses, and a
+   * quote in a block comment misleads it about what is outside. So they become escape sequences.
    */
-  private static String formatLiteral(String value) {
+  public static String formatLiteral(String value) {
     return SqlParser.UNICODE_SPACE_PATTERN.matcher(value).find()
         ? "E"
             + SqlParser.UNICODE_SPACE_PATTERN

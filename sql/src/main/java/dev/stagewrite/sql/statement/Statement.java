@@ -1,7 +1,9 @@
 package dev.stagewrite.sql.statement;
 
+import dev.stagewrite.engine.Sql;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One statement. A query in it stays the user's text, so that errors can quote that. */
@@ -91,7 +93,21 @@ public sealed interface Statement
    * @param columns empty for all columns of the table
    */
   record Insert(QualifiedName table, List<String> columns, boolean isByName, String query)
-      implements Write {}
+      implements Write {
+    /** Returns this statement with another target and query. */
+    public String formatSql(String tableSql, String querySql) {
+      return "INSERT INTO %s %s %s %s"
+          .formatted(
+              tableSql,
+              isByName ? "BY NAME" : "",
+              columns.isEmpty()
+                  ? ""
+                  : columns.stream()
+                      .map(Sql::quoteIdentifier)
+                      .collect(Collectors.joining(", ", "(", ")")),
+              querySql);
+    }
+  }
 
   /** ALTER TABLE, or COMMENT ON. */
   record AlterTable(QualifiedName table, boolean ignoresAbsence, Alteration alteration)

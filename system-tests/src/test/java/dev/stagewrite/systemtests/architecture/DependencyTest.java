@@ -38,7 +38,8 @@ class DependencyTest {
     "planner, core|engine|parquet|input|plan|exchange|sql",
     "executor, core|engine|parquet|input|plan|exchange",
     "query, core|engine|parquet|input|plan|exchange|sql|planner|executor",
-    "cluster, core|engine|parquet|input|plan|exchange|sql|planner|executor|query"
+    "cluster, core|engine|parquet|input|plan|exchange|sql|planner|executor|query",
+    "flight, core|engine|sql|planner|query|cluster"
   })
   void moduleDependsOnlyOnAllowedModules(String module, String allowedModules) {
     noClasses()

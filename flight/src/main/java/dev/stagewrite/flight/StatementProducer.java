@@ -1,0 +1,250 @@
+package dev.stagewrite.flight;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.statement.StatementDescriber;
+import dev.stagewrite.sql.statement.Placeholders;
+import dev.stagewrite.sql.statement.StatementParser;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.FlightEndpoint;
+import org.apache.arrow.flight.FlightInfo;
+import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.PutResult;
+import org.apache.arrow.flight.Result;
+import org.apache.arrow.flight.SchemaResult;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionClosePreparedStatementRequest;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementRequest;
+import org.apache.arrow.flight.sql.impl.FlightSql.ActionCreatePreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandPreparedStatementUpdate;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementQuery;
+import org.apache.arrow.flight.sql.impl.FlightSql.CommandStatementUpdate;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutPreparedStatementResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.DoPutUpdateResult;
+import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.BufferAllocator;
+
+/**
+ * Runs statements. A handle or a ticket is the statement's text, with its values once they are
+ * bound. So it needs no memory, is valid on every coordinator, and carries no right.
+ */
+final class StatementProducer extends MetadataProducer {
+  private final BufferAllocator allocator;
+  private final StatementExecutor statements;
+
+  /** Binding returns a new handle, which a client may bind again. */
+  private record Handle(String sql, List<List<String>> parameterRows) {
+    static Handle decode(ByteString bytes) {
+      return Json.decodeValue(bytes.toByteArray(), Handle.class);
+    }
+
+    ByteString encode() {
+      return ByteString.copyFrom(Json.encodeValue(this));
+    }
+
+    List<String> listStatements() {
+      return new Placeholders(sql)
+          .bindRows(parameterRows.isEmpty() ? List.of(List.of()) : parameterRows);
+    }
+  }
+
+  StatementProducer(BufferAllocator allocator, StatementExecutor statements) {
+    super(allocator, statements);
+    this.allocator = allocator;
+    this.statements = statements;
+  }
+
+  private static Handle createHandle(String text) {
+    return new Handle(StatementExecutor.selectStatement(text), List.of());
+  }
+
+  @Override
+  public void createPreparedStatement(
+      ActionCreatePreparedStatementRequest request,
+      CallContext context,
+      StreamListener<Result> listener) {
+    Handle handle = FlightErrors.convertFailure(() -> createHandle(request.getQuery()));
+    StatementDescriber.Description description = describeStatement(context, () -> handle);
+    ActionCreatePreparedStatementResult result =
+        ActionCreatePreparedStatementResult.newBuilder()
+            .setPreparedStatementHandle(handle.encode())
+            .setDatasetSchema(
+                ByteString.copyFrom(
+                    ArrowTypes.toSchema(description.columns()).serializeAsMessage()))
+            .setParameterSchema(
+                ByteString.copyFrom(
+                    ArrowTypes.toParameterSchema(description.parameterTypes())
+                        .serializeAsMessage()))
+            .build();
+    listener.onNext(new Result(Any.pack(result).toByteArray()));
+    listener.onCompleted();
+  }
+
+  @Override
+  public void closePreparedStatement(
+      ActionClosePreparedStatementRequest request,
+      CallContext context,
+      StreamListener<Result> listener) {
+    listener.onCompleted();
+  }
+
+  @Override
+  public SchemaResult getSchemaStatement(
+      CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+    return new SchemaResult(
+        ArrowTypes.toSchema(
+            describeStatement(context, () -> createHandle(command.getQuery())).columns()));
+  }
+
+  @Override
+  public SchemaResult getSchemaPreparedStatement(
+      CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+    return new SchemaResult(
+        ArrowTypes.toSchema(
+            describeStatement(context, () -> Handle.decode(command.getPreparedStatementHandle()))
+                .columns()));
+  }
+
+  private StatementDescriber.Description describeStatement(
+      CallContext context, Supplier<Handle> handle) {
+    return FlightErrors.convertFailure(
+        () ->
+            statements.describeStatement(
+                ClientCall.of(context), handle.get().sql(), context::isCancelled));
+  }
+
+  @Override
+  public FlightInfo getFlightInfoStatement(
+      CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+    return FlightErrors.convertFailure(
+        () -> createInfo(createHandle(command.getQuery()), context, descriptor));
+  }
+
+  @Override
+  public FlightInfo getFlightInfoPreparedStatement(
+      CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
+    return FlightErrors.convertFailure(
+        () -> createInfo(Handle.decode(command.getPreparedStatementHandle()), context, descriptor));
+  }
+
+  /**
+   * A query runs when its ticket is read, which is the call that JDBC can cancel. A write runs now,
+   * because a client may read its ticket twice or never.
+   */
+  private FlightInfo createInfo(Handle handle, CallContext context, FlightDescriptor descriptor) {
+    List<String> queries =
+        StatementParser.isWrite(handle.sql())
+            ? List.of("SELECT CAST(" + runUpdates(handle, context) + " AS BIGINT) AS row_count")
+            : handle.listStatements();
+    List<FlightEndpoint> endpoints =
+        queries.stream()
+            .map(
+                sql ->
+                    TicketStatementQuery.newBuilder()
+                        .setStatementHandle(ByteString.copyFromUtf8(sql))
+                        .build())
+            .map(ticket -> new FlightEndpoint(new Ticket(Any.pack(ticket).toByteArray())))
+            .toList();
+    return FlightInfo.builder(null, descriptor, endpoints).setOrdered(true).build();
+  }
+
+  @Override
+  public void getStreamStatement(
+      TicketStatementQuery ticket, CallContext context, ServerStreamListener listener) {
+    ClientCall call = ClientCall.of(context);
+    startStream(
+        listener,
+        sender ->
+            statements.streamRows(
+                call,
+                StatementExecutor.selectStatement(ticket.getStatementHandle().toStringUtf8()),
+                sender));
+  }
+
+  @Override
+  public Runnable acceptPutPreparedStatementQuery(
+      CommandPreparedStatementQuery command,
+      CallContext context,
+      FlightStream stream,
+      StreamListener<PutResult> listener) {
+    return createPutTask(
+        listener,
+        () ->
+            DoPutPreparedStatementResult.newBuilder()
+                .setPreparedStatementHandle(
+                    bindParameters(command.getPreparedStatementHandle(), stream).encode())
+                .build());
+  }
+
+  @Override
+  public Runnable acceptPutPreparedStatementUpdate(
+      CommandPreparedStatementUpdate command,
+      CallContext context,
+      FlightStream stream,
+      StreamListener<PutResult> listener) {
+    return createUpdateTask(
+        context, listener, () -> bindParameters(command.getPreparedStatementHandle(), stream));
+  }
+
+  @Override
+  public Runnable acceptPutStatement(
+      CommandStatementUpdate command,
+      CallContext context,
+      FlightStream stream,
+      StreamListener<PutResult> listener) {
+    return createUpdateTask(context, listener, () -> createHandle(command.getQuery()));
+  }
+
+  private static Handle bindParameters(ByteString handle, FlightStream stream) {
+    return new Handle(Handle.decode(handle).sql(), ParameterLiterals.readRows(stream));
+  }
+
+  private Runnable createUpdateTask(
+      CallContext context, StreamListener<PutResult> listener, Supplier<Handle> handle) {
+    return createPutTask(
+        listener,
+        () ->
+            DoPutUpdateResult.newBuilder()
+                .setRecordCount(runUpdates(handle.get(), context))
+                .build());
+  }
+
+  private long runUpdates(Handle handle, CallContext context) {
+    List<String> updates = handle.listStatements();
+    long rowCount = 0;
+    for (int index = 0; index < updates.size(); index++) {
+      try {
+        rowCount +=
+            statements.runUpdate(ClientCall.of(context), updates.get(index), context::isCancelled);
+      } catch (StagewriteException e) {
+        throw index == 0
+            ? e
+            : new StagewriteException(
+                e.getCode(),
+                "The first %d of the batch's %d statements are committed. The next failed: %s"
+                    .formatted(index, updates.size(), e.getMessage()),
+                e);
+      }
+    }
+    return rowCount;
+  }
+
+  private Runnable createPutTask(StreamListener<PutResult> listener, Supplier<Message> action) {
+    return () -> {
+      byte[] result = FlightErrors.convertFailure(action).toByteArray();
+      try (ArrowBuf buffer = allocator.buffer(result.length)) {
+        buffer.writeBytes(result);
+        listener.onNext(PutResult.metadata(buffer));
+      }
+      listener.onCompleted();
+    };
+  }
+}

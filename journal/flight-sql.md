@@ -1,0 +1,29 @@
+# Arrow Flight SQL
+
+No SQL client could connect. The HTTP API returns a result as one JSON document of at most 32 MB, from the process that also plans jobs.
+
+## Where the server and the queries run
+
+| Option | Verdict |
+|---|---|
+| Translate the JSON result of the HTTP API | It keeps the size limit, and parses every value's text again |
+| A child process with both gRPC and DuckDB | One crash closes every connection, and the rights need a second copy of the users |
+| gRPC in the coordinator, queries in the planning process | An analyst's query that passes the memory limit restarts the planning of the nightly job |
+| gRPC in the coordinator, queries in a second child process (chosen) | It costs a JVM, which starts with the first query |
+
+The child sends Arrow messages of about 1 MiB through the existing pipe, and waits for an acknowledgement after two. A spool file would need unbounded disk
+for `FROM range(1e12)`, and a socket a second channel with its own authentication. These options were compared by design, and only the last was built.
+
+DuckDB's driver materializes a result unless `jdbc_stream_results` is set: an error at row 50 million arrived before the first row.
+
+## Handles without state
+
+A handle is the statement's text and its bound values. A table of handles would need an expiry, a memory limit and an owner, and a failover would lose it.
+Each execution is therefore planned again.
+
+## Parameters
+
+The JDBC driver 19 stores a value in the vector that the server declared. Its source shows that it casts a `long` to `int` silently, and that it writes milliseconds
+into a vector of any unit, which would make a timestamp 1,000 times too small. So the server declares 64-bit integers and milliseconds. Declaring every parameter a
+string fails, because the driver then refuses `setInt`. DuckDB infers the types over empty tables. It stops at the first parameter without a type, so the server
+fixes that one as a string and binds again.

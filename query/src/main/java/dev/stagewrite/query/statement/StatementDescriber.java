@@ -1,0 +1,160 @@
+package dev.stagewrite.query.statement;
+
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.engine.ClientQueries;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.DeepQueries;
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.ScratchDirectory;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.input.IcebergTypes;
+import dev.stagewrite.plan.Session;
+import dev.stagewrite.planner.PlanningEngineCache;
+import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.planner.source.InputResolver;
+import dev.stagewrite.planner.statement.StatementBinder;
+import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.sql.statement.Placeholders;
+import dev.stagewrite.sql.statement.RowChange;
+import dev.stagewrite.sql.statement.Statement;
+import dev.stagewrite.sql.statement.StatementParser;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Binds a prepared statement over empty tables. It reads no row and changes nothing. */
+public record StatementDescriber(Environment environment, PlanningEngineCache engines) {
+  /** A string literal passes the parser and the expansion of views and macros. */
+  private static final String MARKER_PREFIX = "stagewrite_parameter_";
+
+  /**
+   * What a client needs to know before it runs a statement.
+   *
+   * @param columns empty for a statement that returns no rows
+   */
+  public record Description(List<Column> columns, List<SqlType> parameterTypes) {}
+
+  /** Describes the one statement of {@code request}, which may have {@link Placeholders}. */
+  public Description describeStatement(SqlRequest request) {
+    Placeholders placeholders = new Placeholders(request.sql());
+    List<SqlType> types =
+        placeholders.countParameters() == 0
+            ? List.of()
+            : DeepQueries.runTask(request.sql(), () -> inferTypes(request, placeholders));
+    if (StatementParser.isWrite(request.sql())) {
+      return new Description(List.of(), types);
+    }
+    StatementPlan plan =
+        planText(
+            request,
+            placeholders.bindExpressions(index -> "CAST(NULL AS " + types.get(index) + ")"));
+    return new Description(
+        plan instanceof StatementPlan.RunQuery query
+            ? new TableQuery(environment).describeColumns(query.request())
+            : plan instanceof StatementPlan.ReturnRows rows ? rows.result().columns() : List.of(),
+        types);
+  }
+
+  private StatementPlan planText(SqlRequest request, String sql) {
+    return StatementPlanner.planStatement(environment, engines, request.selectStatement(1, sql));
+  }
+
+  /** A parameter whose context gives it no type is text. */
+  private List<SqlType> inferTypes(SqlRequest request, Placeholders placeholders) {
+    StatementPlan plan =
+        planText(request, placeholders.bindExpressions(StatementDescriber::formatMarker));
+    List<SqlType> types =
+        new ArrayList<>(Collections.nCopies(placeholders.countParameters(), SqlType.VARCHAR));
+    Session session = new Session(request.timeZone(), environment.clock().millis());
+    try (Engine engine = session.openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
+      String sql;
+      if (plan instanceof StatementPlan.RunQuery query) {
+        sql = createInputs(engine, query.request());
+      } else if (plan instanceof StatementPlan.RunJob job) {
+        sql = createTables(engine, job.request());
+      } else {
+        return types;
+      }
+      // A macro may drop an argument, so DuckDB's numbers can differ from the statement's.
+      List<Integer> openIndexes =
+          new ArrayList<>(
+              IntStream.range(0, types.size())
+                  .filter(index -> sql.contains(formatMarker(index)))
+                  .boxed()
+                  .toList());
+      // An open type hides those of later parameters, so the first one stays a string in each
+      // round.
+      while (!openIndexes.isEmpty()) {
+        List<Optional<SqlType>> inferred =
+            ClientQueries.inferParameterTypes(engine, numberMarkers(sql, openIndexes));
+        for (int position = 0; position < inferred.size(); position++) {
+          types.set(openIndexes.get(position), inferred.get(position).orElse(SqlType.VARCHAR));
+        }
+        if (!inferred.contains(Optional.empty())) {
+          break;
+        }
+        openIndexes.remove(inferred.indexOf(Optional.empty()));
+      }
+      return types;
+    }
+  }
+
+  private static String formatMarker(int index) {
+    return Sql.quoteLiteral(MARKER_PREFIX + index);
+  }
+
+  /** Replaces the markers of {@code indexes} by DuckDB's parameters, and all others by NULL. */
+  private static String numberMarkers(String sql, List<Integer> indexes) {
+    return Pattern.compile("'" + MARKER_PREFIX + "([0-9]{1,6})'")
+        .matcher(sql)
+        .replaceAll(
+            marker -> {
+              int position = indexes.indexOf(Integer.valueOf(marker.group(1)));
+              return position < 0 ? "NULL" : "\\$" + (position + 1);
+            });
+  }
+
+  /** Creates the target and the inputs of {@code job}, and returns its statement over them. */
+  private String createTables(Engine engine, QueryRequest job) {
+    Optional<TableHead> head = Table.at(environment, job.table()).findHead();
+    head.ifPresent(
+        found ->
+            createTable(
+                engine, RowChange.TARGET_NAME, IcebergTypes.toColumns(found.metadata().schema())));
+    String sql =
+        createInputs(engine, StatementBinder.bindRequest(environment, engine, job, head).request());
+    return StatementParser.parseStatement(engine, sql) instanceof Statement.Insert insert
+        ? insert.formatSql(RowChange.TARGET_NAME, insert.query())
+        : sql;
+  }
+
+  private String createInputs(Engine engine, QueryRequest resolved) {
+    InputResolver inputs = new InputResolver(environment, engine);
+    resolved
+        .inputs()
+        .forEach(
+            (name, locations) ->
+                createTable(
+                    engine,
+                    name,
+                    inputs
+                        .openInput(name, locations, resolved.inputVersions().get(name))
+                        .getColumns()));
+    return resolved.sql();
+  }
+
+  private static void createTable(Engine engine, String name, List<Column> columns) {
+    engine.execute(
+        columns.stream()
+            .map(column -> Sql.quoteIdentifier(column.name()) + " " + column.type())
+            .collect(
+                Collectors.joining(", ", "CREATE TABLE " + Sql.quoteIdentifier(name) + " (", ")")));
+  }
+}
