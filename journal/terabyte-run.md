@@ -35,3 +35,9 @@ A merged terabyte needs more than 200 store nodes with 24 GB disks: three copies
 
 The loan of 900 machines lasts 40 minutes and cannot be repeated, and the first rehearsal left two questions: does the plan with a position join, single copies of the keys and a
 smaller last stage keep the rate on real links? Does the job survive the whole schedule of failures, with the coordinator and a store node in it? 64 workers and 32 store nodes answer both.
+
+Commit `83da2fa4` ran 108 GB once without failures, and once with a quarter of the workers lost one by one and then a third of them, the coordinator and a store node at once.
+Both had the oracle's row count and hash sum. They took 234 s (7.2 MB/s for each worker core; 8,900 CPU seconds of the workers) and 304 s.
+
+The last 35 s of the first run were a tail on an idle cluster. One store node accepted half as many bytes a second as the others, and the batches whose files it held became stragglers.
+Their speculative attempts made it worse: a file's store group followed from its batch index, so every repetition went to the same slow node. Repetitions now take any group.

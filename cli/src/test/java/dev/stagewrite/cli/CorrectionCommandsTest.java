@@ -45,7 +45,8 @@ class CorrectionCommandsTest {
     assertThat(runCommand("t", "compact").get("fileCount").intValue()).isEqualTo(1);
     runCommand("t", "copy", "--to=" + directory.resolve("moved"));
     runCommand("t", "drop", "--yes");
-    assertThat(directory.resolve("t").toFile().list()).containsExactly("_dropped");
+    assertThat(directory.resolve("t").toFile().list())
+        .containsExactlyInAnyOrder("_dropped", ".stagewrite-lock");
     Files.delete(directory.resolve("moved/metadata/version-hint.text"));
     assertThat(Main.runCommand("history", "--table=" + directory.resolve("moved"))).isEqualTo(7);
     runCommand("moved", "repair");

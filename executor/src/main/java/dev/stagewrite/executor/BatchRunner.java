@@ -160,15 +160,15 @@ public final class BatchRunner implements AutoCloseable {
 
   /** Starts a new attempt, whose phases the caller runs. */
   public Batch createBatch(int batchIndex) {
-    return createBatch(batchIndex, null);
+    return createBatch(batchIndex, null, /* isRepetition= */ false);
   }
 
   /**
    * Starts a new attempt. {@code storedInput}, unless null, is the batch's description in the plan,
    * which then need not be read.
    */
-  public Batch createBatch(int batchIndex, @Nullable JsonNode storedInput) {
-    return startBatch(batchIndex, storedInput, null);
+  public Batch createBatch(int batchIndex, @Nullable JsonNode storedInput, boolean isRepetition) {
+    return startBatch(batchIndex, storedInput, null, isRepetition);
   }
 
   /**
@@ -177,11 +177,18 @@ public final class BatchRunner implements AutoCloseable {
    * recorded ones.
    */
   public Batch createRecovery(int batchIndex, @Nullable JsonNode storedInput) {
-    return startBatch(batchIndex, storedInput, job.findFragment(batchIndex, null).orElse(null));
+    return startBatch(
+        batchIndex,
+        storedInput,
+        job.findFragment(batchIndex, null).orElse(null),
+        /* isRepetition= */ true);
   }
 
   private Batch startBatch(
-      int batchIndex, @Nullable JsonNode storedInput, @Nullable Fragment lostRecord) {
+      int batchIndex,
+      @Nullable JsonNode storedInput,
+      @Nullable Fragment lostRecord,
+      boolean isRepetition) {
     job.checkBatchIndex(batchIndex);
     int stageIndex = job.getPlan().getStageIndex(batchIndex);
     Batch batch =
@@ -194,7 +201,8 @@ public final class BatchRunner implements AutoCloseable {
                 stages.readBatch(batchIndex, storedInput),
                 stages.readBatchCount(stageIndex) == 1,
                 stages.readsSingleCopies(stageIndex),
-                lostRecord));
+                lostRecord,
+                isRepetition));
     if (referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,
@@ -231,25 +239,21 @@ public final class BatchRunner implements AutoCloseable {
     StagePlan stage = task.getStage();
     if (stage.sink() instanceof RemovalSink) {
       return new RemovalOutput(
-          job.startAttempt(task.batchIndex()),
+          task.startAttempt(job),
           task,
           plan,
           new InputFetcher(job.getTable().getEnvironment(), scratchRoot)
               .withCancellationCheck(checkCancellation));
     }
     if (stage.sink() instanceof StateSink) {
-      return new StateOutput(job, job.startAttempt(task.batchIndex()), stage);
+      return new StateOutput(job, task.startAttempt(job), stage);
     }
     if (stage.sink() instanceof PositionSink) {
-      return new PositionOutput(job.startAttempt(task.batchIndex()), stage);
+      return new PositionOutput(task.startAttempt(job), stage);
     }
     return stage.sink() instanceof TableSink
         ? new TableOutput(
-            job,
-            job.startAttempt(task.batchIndex()),
-            stage,
-            plan.targetFileSizeBytes(),
-            checkCancellation)
+            job, task.startAttempt(job), stage, plan.targetFileSizeBytes(), checkCancellation)
         : new ExchangeUpload(
             job,
             task,

@@ -1,6 +1,8 @@
 package dev.stagewrite.executor;
 
+import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StageDecision;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsSingleCopies whether it reads a divided exchange that a worker's loss can destroy
  * @param lostRecord the batch's record, if the attempt is to replace the exchange data that it
  *     names
+ * @param isRepetition whether the batch may have had an earlier attempt
  */
 record BatchTask(
     int stageIndex,
@@ -24,7 +27,16 @@ record BatchTask(
     BatchDescription description,
     boolean isOnlyBatch,
     boolean readsSingleCopies,
-    @Nullable Fragment lostRecord) {
+    @Nullable Fragment lostRecord,
+    boolean isRepetition) {
+  Attempt startAttempt(Job job) {
+    Attempt attempt = job.startAttempt(batchIndex);
+    if (isRepetition) {
+      attempt.markAsRepetition();
+    }
+    return attempt;
+  }
+
   StagePlan getStage() {
     return decision.plan();
   }

@@ -51,7 +51,7 @@ final class ExchangeUpload implements BatchSink {
   ExchangeUpload(Job job, BatchTask task, SegmentSink writer, ReductionTracker reductions) {
     this.job = job;
     this.task = task;
-    this.attempt = job.startAttempt(task.batchIndex());
+    this.attempt = task.startAttempt(job);
     this.sink = (ExchangeSink) task.getStage().sink();
     this.writer = writer;
     this.reductions = reductions;

@@ -155,7 +155,7 @@ final class AttemptTask {
     JsonNode input = text == null ? null : Json.decodeValue(text.getBytes(UTF_8), JsonNode.class);
     return assignment.kind() == Assignment.Kind.RECOVERY
         ? runner.createRecovery(assignment.batchIndex(), input)
-        : runner.createBatch(assignment.batchIndex(), input);
+        : runner.createBatch(assignment.batchIndex(), input, assignment.mayBeStaged());
   }
 
   private Optional<Fragment> runBatch(Job job, RunnableBatch batch) {

@@ -36,6 +36,7 @@ public final class Attempt {
   private final Queue<Fragment.RemovedFile> removedFiles = new ConcurrentLinkedQueue<>();
   private final AtomicInteger nextFileNumber = new AtomicInteger();
   private volatile boolean isSealed;
+  private volatile boolean isRepetition;
 
   Attempt(Job job, int batchIndex, @Nullable String generation) {
     this.job = job;
@@ -43,6 +44,14 @@ public final class Attempt {
     this.layout = job.getStageLayout(job.getPlan().getStageIndex(batchIndex));
     this.generation = generation;
     this.id = job.getTable().getEnvironment().generateUuid();
+  }
+
+  /**
+   * Tells that the batch may have had an earlier attempt. A slow store node may have delayed that
+   * one, so this attempt's keys do not choose the same nodes.
+   */
+  public void markAsRepetition() {
+    isRepetition = true;
   }
 
   public String getId() {
@@ -133,7 +142,8 @@ public final class Attempt {
     for (int candidateCount = 1; ; candidateCount++) {
       Location key =
           new Location(layout.getFile(batchIndex, id, nextFileNumber.getAndIncrement()) + suffix);
-      if (candidateCount == KEY_CANDIDATE_LIMIT
+      if (isRepetition
+          || candidateCount == KEY_CANDIDATE_LIMIT
           || job.getTable().getStore().isBalancedLocation(key, ordinal)) {
         return key;
       }

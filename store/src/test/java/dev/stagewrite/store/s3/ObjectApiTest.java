@@ -250,7 +250,12 @@ class ObjectApiTest extends ServerFixture {
     assertError(
         501,
         "NotImplemented",
-        () -> client.deleteObject(request -> request.bucket(BUCKET).key("key").ifMatch(etag)));
+        () ->
+            client.deleteObjects(
+                request ->
+                    request
+                        .bucket(BUCKET)
+                        .delete(delete -> delete.objects(object -> object.key("key").eTag(etag)))));
     assertThat(getText("key")).isEqualTo("old");
   }
 
