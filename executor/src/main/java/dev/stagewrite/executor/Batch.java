@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.exchange.ExchangeLostException;
 import dev.stagewrite.input.fetch.FetchedInput;
 import dev.stagewrite.plan.BatchDescription;
@@ -14,8 +15,11 @@ import dev.stagewrite.plan.StageSource;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -150,13 +154,27 @@ public final class Batch implements RunnableBatch {
   }
 
   private void fetchSources() {
+    Environment environment = runner.getJob().getTable().getEnvironment();
+    Map<StageSource, BatchSource> exchanges = new ConcurrentHashMap<>();
+    // Only exchange data is kept for the next attempt, so no scan is fetched while some may be
+    // lost.
+    if (task.readsSingleCopies() && environment.exchange().hasLostWorkers()) {
+      environment
+          .parallelism()
+          .forEach(
+              task.getStage().listExchanges(),
+              source -> exchanges.put(source, fetchSource(source)));
+    }
     List<Supplier<BatchSource>> fetches = new ArrayList<>();
-    task.getStage().sources().forEach(source -> fetches.add(() -> fetchSource(source)));
+    for (StageSource source : task.getStage().sources()) {
+      fetches.add(
+          () -> Objects.requireNonNullElseGet(exchanges.get(source), () -> fetchSource(source)));
+    }
     Integer buildStage = task.decision().keyFilterStage();
     if (buildStage != null) {
       fetches.add(() -> runner.getFetcher().fetchKeyFilter(buildStage, this::checkNotCancelled));
     }
-    sources = runner.getJob().getTable().getEnvironment().parallelism().map(fetches, Supplier::get);
+    sources = environment.parallelism().map(fetches, Supplier::get);
   }
 
   private BatchSource fetchSource(StageSource source) {

@@ -237,6 +237,11 @@ public final class ExchangeStorage {
     return Optional.ofNullable(worker).map(own -> own.settings().address().instanceId());
   }
 
+  /** Returns whether a worker that held objects of the running jobs has left. */
+  public boolean hasLostWorkers() {
+    return !lostInstanceIds.isEmpty();
+  }
+
   /** Returns whether the running jobs have lost so many workers that more losses are likely. */
   public boolean expectsLosses() {
     return LossUpdate.countAbruptLosses(lostInstanceIds) >= REPEATED_LOSS_COUNT;
