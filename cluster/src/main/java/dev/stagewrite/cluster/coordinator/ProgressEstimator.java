@@ -14,10 +14,12 @@ final class ProgressEstimator {
   /**
    * The planner's estimates of the stored sizes that a stage reads and writes.
    *
+   * @param readFraction the share of its batches' input that it fetches, which is below 1 for a
+   *     scan of few columns
    * @param isOptional whether it usually gets no batches, so that it counts only once it has some
    */
-  record PlannedSizes(long inputBytes, long outputBytes, boolean isOptional) {
-    static final PlannedSizes UNKNOWN = new PlannedSizes(0, 0, true);
+  record PlannedSizes(long inputBytes, long outputBytes, double readFraction, boolean isOptional) {
+    static final PlannedSizes UNKNOWN = new PlannedSizes(0, 0, 1, true);
   }
 
   private ProgressEstimator() {}
@@ -39,11 +41,12 @@ final class ProgressEstimator {
                   + stage.dependencies().stream()
                       .mapToDouble(index -> outputErrorBytes[index])
                       .sum());
+      double measuredBytes = (double) sizes.inputBytes() * plan.readFraction();
       int batchCount = Objects.requireNonNullElse(stage.batchCount(), 1);
       double stagedBytes =
           stage.stagedBatchCount()
               * (sizes.batchCount() > 0
-                  ? (double) sizes.inputBytes() / sizes.batchCount()
+                  ? measuredBytes / sizes.batchCount()
                   : estimatedBytes / Math.max(1, batchCount));
       // The largest batches run first, so an extrapolation from the staged ones is too high. It
       // replaces the estimate only late in the stage.
@@ -56,8 +59,8 @@ final class ProgressEstimator {
               + (1 - countWeight) * Math.max(0, estimatedBytes - stagedBytes)
               + stagedFraction * missingFraction * stagedBytes;
       double outputRatio =
-          sizes.inputBytes() > 0
-              ? (double) sizes.outputBytes() / (double) sizes.inputBytes()
+          measuredBytes > 0
+              ? (double) sizes.outputBytes() / measuredBytes
               : (double) plan.outputBytes() / (double) Math.max(1, plan.inputBytes());
       // The dependent of a stage without batches reads that stage's input.
       if (!plan.equals(PlannedSizes.UNKNOWN)) {

@@ -4,18 +4,24 @@ import dev.stagewrite.cluster.exchange.CopyTracker;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.exchange.StageCopies;
+import dev.stagewrite.plan.InputReport;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.adaptive.StageResolver;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The query stages of a SQL job. */
 final class QueryStageGraph implements JobBackend.StageGraph {
@@ -74,7 +80,28 @@ final class QueryStageGraph implements JobBackend.StageGraph {
         : new ProgressEstimator.PlannedSizes(
             stage.estimatedInputBytes(),
             stage.estimatedOutputBytes(),
+            estimateReadFraction(stage),
             stage.kind() == StageKind.MERGE);
+  }
+
+  /** A batch reports the size of its splits, and the plan that of the columns which it reads. */
+  private double estimateReadFraction(StagePlan stage) {
+    Set<String> inputNames =
+        stage.sources().stream()
+            .flatMap(
+                source ->
+                    source instanceof ScanSource scan && scan.mode() == ReadMode.SPLIT
+                        ? Stream.of(scan.inputName())
+                        : Stream.empty())
+            .collect(Collectors.toSet());
+    long splitBytes =
+        plan.report().inputs().stream()
+            .filter(input -> inputNames.contains(input.name()))
+            .mapToLong(InputReport.InputSummary::sizeBytes)
+            .sum();
+    return splitBytes == 0 || stage.estimatedInputBytes() == 0
+        ? 1
+        : Math.min(1, (double) stage.estimatedInputBytes() / (double) splitBytes);
   }
 
   @Override

@@ -19,8 +19,8 @@ class ProgressEstimatorTest {
                 0, "scan", List.of(), StageProgress.Status.RUNNING, batchCount, stagedCount),
             new StageProgress(1, "sum", List.of(0), StageProgress.Status.WAITING, null, 0)),
         List.of(
-            new ProgressEstimator.PlannedSizes(1000, 500, false),
-            new ProgressEstimator.PlannedSizes(500, 1, false)),
+            new ProgressEstimator.PlannedSizes(1000, 500, 1, false),
+            new ProgressEstimator.PlannedSizes(500, 1, 1, false)),
         List.of(measured, new JobStatistics.StageSizes(0, 0, 0)));
   }
 
@@ -35,13 +35,25 @@ class ProgressEstimatorTest {
                 new StageProgress(2, "hot keys", List.of(1), StageProgress.Status.WAITING, null, 0),
                 new StageProgress(3, "sum", List.of(1, 2), StageProgress.Status.WAITING, null, 0)),
             List.of(
-                new ProgressEstimator.PlannedSizes(1000, 500, false),
-                new ProgressEstimator.PlannedSizes(500, 500, true),
+                new ProgressEstimator.PlannedSizes(1000, 500, 1, false),
+                new ProgressEstimator.PlannedSizes(500, 500, 1, true),
                 ProgressEstimator.PlannedSizes.UNKNOWN,
-                new ProgressEstimator.PlannedSizes(500, 1, false)),
+                new ProgressEstimator.PlannedSizes(500, 1, 1, false)),
             List.of(new JobStatistics.StageSizes(1, 1000, 800), none, none, none));
 
     assertThat(stages).map(StageProgress::expectedInputBytes).containsExactly(1000L, 0L, 0L, 800L);
+  }
+
+  @Test
+  void scanOfFewColumnsCountsWhatItFetches() {
+    List<StageProgress> stages =
+        ProgressEstimator.addSizes(
+            List.of(new StageProgress(0, "scan", List.of(), StageProgress.Status.RUNNING, 10, 2)),
+            List.of(new ProgressEstimator.PlannedSizes(1000, 500, 0.1, false)),
+            List.of(new JobStatistics.StageSizes(2, 2000, 100)));
+
+    assertThat(stages.get(0).stagedInputBytes()).isEqualTo(200);
+    assertThat(stages.get(0).expectedInputBytes()).isEqualTo(1000);
   }
 
   @ParameterizedTest
