@@ -33,7 +33,12 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
   private static final int KEYS_PER_BATCH = 1024;
   private static final int MAXIMUM_KEY_BYTES = 128;
   private static final int SAMPLED_KEYS_PER_QUANTILE = 16;
-  private static final int MAXIMUM_QUANTILE_COUNT = 32_768;
+
+  /** Every batch loads all quantiles, so only an output that needs more gets more than this. */
+  private static final int USUAL_QUANTILE_COUNT = 32_768;
+
+  /** The output between two quantiles, of which a consumer reads a few. */
+  private static final long QUANTILE_BYTES = 160_000_000;
 
   /** The output of a batch among whose rows its keys are chosen. */
   private static final long CANDIDATE_BYTES = 1_000_000;
@@ -118,7 +123,9 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
               least(%s, 1 + count(*) OVER () / %s) / sum(weight) OVER () AS scale
             FROM sampled_keys))
         """
-            .formatted(MAXIMUM_QUANTILE_COUNT, SAMPLED_KEYS_PER_QUANTILE);
+            .formatted(
+                Math.max(USUAL_QUANTILE_COUNT, stage.estimatedOutputBytes() / QUANTILE_BYTES),
+                SAMPLED_KEYS_PER_QUANTILE);
     return new StagePlan(
         StageKind.OPERATORS,
         sql,
