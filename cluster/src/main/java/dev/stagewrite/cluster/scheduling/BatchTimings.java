@@ -65,6 +65,15 @@ final class BatchTimings {
         (double) (nowNanos - attempt.startedAtNanos) / getCostBytes(attempt));
   }
 
+  /** Returns how many times longer than the median an unfinished attempt has taken so far. */
+  double measureMinimumSlowdown(Delivery attempt, long nowNanos) {
+    return attemptNanosPerByte.isEmpty()
+        ? 1
+        : (double) (nowNanos - attempt.startedAtNanos)
+            / getCostBytes(attempt)
+            / Math.max(Double.MIN_NORMAL, attemptNanosPerByte.getMedian());
+  }
+
   /** Returns the median time in a slot, which is infinite until a batch has computed. */
   double getComputeNanos() {
     return computeNanosPerByte.isEmpty()
@@ -111,12 +120,12 @@ final class BatchTimings {
 
   /**
    * Returns whether a median worker would fetch and compute the batch before the worker of {@code
-   * attempt} has computed it.
+   * attempt} has computed it. That worker's fetch is taken to be as slow as its computation.
    */
   boolean isRestartFaster(Delivery attempt, long nowNanos) {
     double savedNanosPerByte =
-        (attempt.worker.getSlowdown() - 1) * computeNanosPerByte.getMedian()
-            - latencyNanosPerByte.getMedian();
+        (attempt.worker.getSlowdown() - 1)
+            * (computeNanosPerByte.getMedian() + latencyNanosPerByte.getMedian());
     return (double) (nowNanos - attempt.startedAtNanos) < savedNanosPerByte * getCostBytes(attempt);
   }
 

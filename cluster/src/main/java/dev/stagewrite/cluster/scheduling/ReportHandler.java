@@ -187,12 +187,13 @@ final class ReportHandler {
     }
     for (Delivery other : job.getAttempts(batchIndex)) {
       if (!other.equals(delivery) && !other.assignment.isInjected()) {
-        other.worker.faultCount +=
-            delivery.isSpeculative
-                    && other.hasStarted
-                    && other.startedAtNanos - delivery.assignedAtNanos < 0
-                ? 1
-                : 0;
+        if (delivery.isSpeculative
+            && other.hasStarted
+            && other.startedAtNanos - delivery.assignedAtNanos < 0) {
+          other.worker.faultCount++;
+          other.worker.raiseSlowdown(
+              other.getStage().timings.measureMinimumSlowdown(other, nowNanos));
+        }
         dispatcher.cancelDelivery(other, nowNanos);
       }
     }

@@ -115,11 +115,11 @@ final class Speculator {
               && !job.crashes.delaysDuplicate(index, nowNanos)
               && job.getStage(index).countUnassigned()
                   <= TAIL_BATCHES_PER_SLOT * dispatcher.getSlotCount()
-              && attempts.stream()
-                  .allMatch(
-                      attempt ->
-                          (attempts.size() == 1 && isDelayedBySlowWorker(attempt, nowNanos))
-                              || ((attempt.hasStarted || attempt.isSpeculative)
+              && (areAllOnSlowWorkers(attempts, nowNanos)
+                  || attempts.stream()
+                      .allMatch(
+                          attempt ->
+                              (attempt.hasStarted || attempt.isSpeculative)
                                   && hasTimedOut(attempt, attemptCount, nowNanos)))) {
             stragglers.add(Collections.max(attempts, startOrder));
           }
@@ -163,6 +163,16 @@ final class Speculator {
 
   private static List<String> getReplacedWorkerNames(JobSchedule job, int index) {
     return job.replacedWorkerNames.getOrDefault(index, List.of());
+  }
+
+  /** A batch and its replay are usually on one worker. */
+  private static boolean areAllOnSlowWorkers(List<Delivery> attempts, long nowNanos) {
+    return attempts.size() < CONCURRENT_ATTEMPT_LIMIT
+        && attempts.stream().allMatch(attempt -> attempt.worker.isSlow())
+        && attempts.stream()
+            .filter(attempt -> attempt.hasStarted)
+            .allMatch(attempt -> isDelayedBySlowWorker(attempt, nowNanos))
+        && attempts.stream().anyMatch(attempt -> attempt.hasStarted);
   }
 
   private static boolean isDelayedBySlowWorker(Delivery attempt, long nowNanos) {

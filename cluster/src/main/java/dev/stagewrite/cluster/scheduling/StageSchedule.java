@@ -16,6 +16,9 @@ final class StageSchedule {
    */
   private static final long BLOCKED_BYTES_PER_SLOT = 400_000_000;
 
+  /** A recomputation takes about this many batches' time: its wait, its fetch and its own. */
+  private static final int MINIMUM_BLOCKED_BATCHES_PER_SLOT = 3;
+
   /** Bounds the failed attempts of small batches. */
   private static final int BLOCKED_BATCHES_PER_SLOT = 8;
 
@@ -105,7 +108,9 @@ final class StageSchedule {
     Long sizeBytes = attempt.inputSizeBytes;
     return sizeBytes == null
         ? BLOCKED_BYTES_PER_SLOT
-        : Math.max(sizeBytes, BLOCKED_BYTES_PER_SLOT / BLOCKED_BATCHES_PER_SLOT);
+        : Math.min(
+            BLOCKED_BYTES_PER_SLOT / MINIMUM_BLOCKED_BATCHES_PER_SLOT + 1,
+            Math.max(sizeBytes, BLOCKED_BYTES_PER_SLOT / BLOCKED_BATCHES_PER_SLOT));
   }
 
   void addBlockedBytes(WorkerSession worker, long incrementBytes) {

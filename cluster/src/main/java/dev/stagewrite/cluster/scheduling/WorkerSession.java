@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerSession {
   private static final double SLOW_FACTOR = 2.5;
 
+  /** An attempt that took longer may have hung, and must not postpone its worker's timeouts. */
+  private static final double MAXIMUM_PRESUMED_SLOWDOWN = 10;
+
   /**
    * From this {@code faultCount}, a worker gets one batch of a job at a time until one succeeds.
    */
@@ -123,6 +126,11 @@ final class WorkerSession {
    */
   void addSlowdown(double factor) {
     slowdown = Math.min(factor, (slowdown + factor) / 2);
+  }
+
+  /** Takes a lower bound from an overtaken attempt, since a slow worker may never finish one. */
+  void raiseSlowdown(double factor) {
+    slowdown = Math.max(slowdown, Math.min(MAXIMUM_PRESUMED_SLOWDOWN, factor));
   }
 
   boolean isComputing(Delivery delivery) {

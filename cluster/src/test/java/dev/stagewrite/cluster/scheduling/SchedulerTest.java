@@ -355,6 +355,20 @@ class SchedulerTest extends SchedulerFixture {
   }
 
   @Test
+  void workerThatIsOvertakenCountsAsSlowAlthoughItFinishesNothing() {
+    new FakeWorker(1);
+    FakeWorker fast = new FakeWorker(1);
+    JobSchedule job = addJob(2);
+    advanceClock(1000);
+    fast.stageOldest(1000);
+    advanceClock(2400);
+    fast.stageOldest(1000);
+
+    assertThat(scheduler.getWorkers()).map(WorkerStatus::state).containsExactly("slow", "active");
+    assertThat(scheduler.getReplayCounts(job)).isEqualTo(Map.of(ReplayCause.STRAGGLER, 1));
+  }
+
+  @Test
   void limitsConcurrentSpeculationButReachesEveryStraggler() {
     IntStream.range(0, 20).forEach(unused -> new FakeWorker(1));
     JobSchedule job = addJob(20);
