@@ -20,4 +20,5 @@ It does not notice rows that the second scan lacks after the last row that it ha
 
 One worker of 6 slots on a loaded machine, two alternating runs, every result checked. `surcharges.sql` on 25 million events
 exchanged 553 MB in place of 546, and took 25.9 to 26.2 CPU s against 23.4 to 25.5. `deduplicate_events` at scale 0.2 took 35.7 to
-36.1 against 32.6 to 34.3, because its last stage bypasses the query, and the check reads the key once more.
+36.1 against 32.6 to 34.3, because its last stage bypasses the query, and the check reads the key once more. The
+profile gave that 7% of the job. Such a stage has no filter, so unless the files have deletes it now checks every eighth split.

@@ -36,6 +36,12 @@ import org.jspecify.annotations.Nullable;
  * number.
  */
 final class DirectScanPlanner {
+  /**
+   * A {@link PositionCheck} reads the keys once more, which adds 7% to a deduplication. Without
+   * filters and deletes every split is numbered by the same code, so one in this many is checked.
+   */
+  private static final int CHECKED_SPLIT_INTERVAL = 8;
+
   private final Engine engine;
   private final Subplan subplan;
   private final List<String> resultColumns;
@@ -118,22 +124,31 @@ final class DirectScanPlanner {
     }
   }
 
-  /** Returns a query of the row numbers that {@code selection} finds, which applies its check. */
-  private static String formatNumbers(Join selection) {
-    boolean isChecked = !selection.conditions().isEmpty();
-    List<String> number = List.of(selection.keys().get(0).getColumn(isChecked));
-    Operator rows =
-        isChecked
-            ? new Join(
-                JoinType.SEMI,
-                false,
-                selection.left(),
-                selection.right(),
-                selection.keys(),
-                selection.conditions(),
-                null)
-            : selection.right();
-    return SqlPrinter.formatRelation(new Relation(rows, number, List.of()), number);
+  /** Returns a query of the row numbers in {@code selection}, which may apply its check. */
+  private String formatNumbers(Join selection) {
+    JoinKey numbers = selection.keys().get(0);
+    String uncheckedSql = formatColumn(selection.right(), numbers.rightColumn());
+    if (selection.conditions().isEmpty()) {
+      return uncheckedSql;
+    }
+    Join found =
+        new Join(JoinType.SEMI, false, selection.left(), selection.right(), selection.keys(), selection.conditions(), null);
+    boolean hasDeletes =
+        subplan.sources().stream()
+            .anyMatch(
+                source ->
+                    source instanceof Source.InputScan scan
+                        && scan.input().files().stream().anyMatch(file -> file.deletes() != null));
+    return "FROM (%1$s) WHERE %3$s %% %4$d = 0 UNION ALL FROM (%2$s) WHERE %3$s %% %4$d <> 0"
+        .formatted(
+            formatColumn(found, numbers.leftColumn()),
+            uncheckedSql,
+            SplitPositions.SPLIT_ID.getSql(),
+            hasDeletes ? 1 : CHECKED_SPLIT_INTERVAL);
+  }
+
+  private static String formatColumn(Operator rows, String column) {
+    return SqlPrinter.formatRelation(new Relation(rows, List.of(column), List.of()), List.of(column));
   }
 
   /** Any other item may change the row count, as unnest does, even if no operator reads it. */
