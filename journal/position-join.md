@@ -28,4 +28,14 @@ a split would read the matches of every split that collides with it.
 | Wide rows | 1,256 | 44.7 (42.7 to 46.2) | 11.5 (10.9 to 11.6) |
 | Positions | 717 | 36.5 (35.7 to 38.3) | 10.0 (8.8 to 10.0) |
 
-The attaching stage is now the largest. It decodes every row, and DuckDB joins them to the matches by hash.
+## Attaching without a hash table
+
+The attaching stage was then the largest. It decoded every row, and DuckDB joined them to the matches by hash. Now a batch sorts
+its matches by their rank in a bitmap of the row numbers, the scan decodes only the rows in that bitmap, and a positional join
+pairs the two. Repeated numbers, filters below the numbering, deletes and matches above the heap's share keep the hash join.
+
+The first build gained nothing. The planner of a partitioned or sorted table printed the last stage's query again, so no hint
+recognized it. That had also turned off the heap join and the UTC functions for all such tables. It now wraps the stored query.
+
+On 25 million events, with 6 slots on a loaded machine, the stage computed for 7.0 s in place of 8.8, and the job took 23.3 to
+24.0 CPU s in place of 23.7 to 26.5 (two alternating runs). Half of what remains is zstd, and the layout's exchange.

@@ -3,7 +3,7 @@ package dev.stagewrite.executor;
 import dev.stagewrite.engine.ResultStream;
 import dev.stagewrite.exchange.block.BlockScanFunction;
 import dev.stagewrite.input.PinnedInput;
-import dev.stagewrite.plan.HeapJoin;
+import dev.stagewrite.plan.QueryReplacements;
 import dev.stagewrite.plan.ScanSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -72,9 +72,9 @@ final class BatchQuery {
                 .toList());
   }
 
-  /** Makes the stage's queries read the view of {@code join}. */
-  void setHeapJoin(HeapJoin join) {
-    sqlResolver = join::replaceQuery;
+  /** Makes the stage's queries read the views of {@code hint}. */
+  void setReplacements(QueryReplacements hint) {
+    sqlResolver = hint::replaceQuery;
   }
 
   /** Makes the query that wraps {@code stageSql} wrap {@code otherSql}. */

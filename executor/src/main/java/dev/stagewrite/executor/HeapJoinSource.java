@@ -13,7 +13,6 @@ import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +55,7 @@ final class HeapJoinSource implements HeapSource {
   static @Nullable HeapSource replaceSources(
       StagePlan stage, List<BatchSource> sources, long heapBytes) {
     HeapJoin join = stage.hints().heapJoin();
-    if (join == null
-        || !join.appliesTo(stage.sql())
-        || !join.appliesTo(Objects.requireNonNullElse(stage.hints().unreducedSql(), stage.sql()))) {
+    if (join == null || !join.appliesTo(stage)) {
       return null;
     }
     Input left = findInput(join.left(), sources).orElse(null);
@@ -73,14 +70,9 @@ final class HeapJoinSource implements HeapSource {
   }
 
   private static Optional<Input> findInput(HeapJoin.Side side, List<BatchSource> sources) {
-    return sources.stream()
-        .filter(
-            source ->
-                source instanceof ExchangeScan scan
-                    && scan.source().viewName().equals(side.viewName())
-                    && scan.source().mode() == ReadMode.PARTITIONED)
-        .map(source -> new Input(side, (ExchangeScan) source))
-        .findFirst();
+    return HeapSource.findExchange(sources, side.viewName())
+        .filter(scan -> scan.source().mode() == ReadMode.PARTITIONED)
+        .map(scan -> new Input(side, scan));
   }
 
   @Override
@@ -122,7 +114,7 @@ final class HeapJoinSource implements HeapSource {
     query.addView(
         join.viewName(), hasOtherRows ? formatFilter(query, function) : function.formatSelect());
     query.addSignature(rowType);
-    query.setHeapJoin(join);
+    query.setReplacements(join);
     if (!hasOtherRows) {
       query.setDirectView(new DirectView(join.viewName(), join.columns(), function::readChunks));
     }

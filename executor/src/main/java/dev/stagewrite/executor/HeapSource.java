@@ -2,6 +2,7 @@ package dev.stagewrite.executor;
 
 import dev.stagewrite.plan.StagePlan;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,20 @@ interface HeapSource extends BatchSource {
   /** Replaces some of {@code sources} as the stage's hints allow, and returns their replacement. */
   static @Nullable HeapSource replaceSources(
       StagePlan stage, List<BatchSource> sources, long heapBytes) {
-    HeapSource join = HeapJoinSource.replaceSources(stage, sources, heapBytes);
-    return join != null ? join : RepeatedKeySource.replaceSources(stage, sources, heapBytes);
+    HeapSource source = HeapJoinSource.replaceSources(stage, sources, heapBytes);
+    if (source == null) {
+      source = AttachedMatchSource.replaceSources(stage, sources, heapBytes);
+    }
+    return source != null ? source : RepeatedKeySource.replaceSources(stage, sources, heapBytes);
+  }
+
+  static Optional<ExchangeScan> findExchange(List<BatchSource> sources, String viewName) {
+    return sources.stream()
+        .filter(
+            source ->
+                source instanceof ExchangeScan scan && scan.source().viewName().equals(viewName))
+        .map(ExchangeScan.class::cast)
+        .findFirst();
   }
 
   /** Returns whether the rows of any pass have fit the heap. */

@@ -1,5 +1,7 @@
 package dev.stagewrite.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Sql;
@@ -19,6 +21,7 @@ import dev.stagewrite.plan.BatchInput;
 import dev.stagewrite.plan.DirectScan;
 import dev.stagewrite.plan.KeyRange;
 import dev.stagewrite.plan.ScanSource;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -153,8 +156,33 @@ final class SplitScan implements BatchSource {
     return !split.files().isEmpty();
   }
 
+  /**
+   * Returns whether this is {@code viewName}, and the scan function returns all its stored rows.
+   */
+  boolean canSelectRows(String viewName) {
+    return source.viewName().equals(viewName)
+        && scanRequest != null
+        && groups == null
+        && split.keyRange() == null
+        && source.filters().isEmpty()
+        && files.findDeletedColumn().isEmpty()
+        && countRows() < Integer.MAX_VALUE;
+  }
+
+  int getSplitId() {
+    return requireNonNull(split.splitId());
+  }
+
   @Override
   public void runWithView(BatchQuery query, Runnable statements) {
+    runWithSelectedRows(query, null, statements);
+  }
+
+  /**
+   * The view has the rows whose index is in {@code keptRows}, which needs {@link #canSelectRows},
+   * or all if that is null.
+   */
+  void runWithSelectedRows(BatchQuery query, @Nullable BitSet keptRows, Runnable statements) {
     Integer splitId = split.splitId();
     if (splitId != null) {
       query
@@ -182,7 +210,10 @@ final class SplitScan implements BatchSource {
     if (!labels.isEmpty()) {
       query.setEnumType(Sql.formatEnumType(labels));
     }
-    query.getEngine().getScanFunction().runWithFile(scan.file(), scan.filters(), statements);
+    query
+        .getEngine()
+        .getScanFunction()
+        .runWithFile(scan.file(), scan.filters(), keptRows, statements);
   }
 
   private void addView(BatchQuery query, String rowsSql) {

@@ -17,7 +17,8 @@ public record HeapJoin(
     Side right,
     List<String> columns,
     boolean isClustered,
-    Map<String, String> replacements) {
+    Map<String, String> replacements)
+    implements QueryReplacements {
   /**
    * One input. If both keep their matched rows, the result has each matching pair. Otherwise it has
    * the rows of one side, each at most once.
@@ -30,18 +31,4 @@ public record HeapJoin(
       Map<String, String> sourceColumns,
       boolean keepsMatched,
       boolean keepsUnmatched) {}
-
-  /** Returns whether {@code sql} has one of the queries, around which a planner may put more. */
-  public boolean appliesTo(String sql) {
-    return replacements.keySet().stream().anyMatch(sql::contains);
-  }
-
-  /** Returns {@code sql} over the view. One query can contain another, so the longest decides. */
-  public String replaceQuery(String sql) {
-    return replacements.entrySet().stream()
-        .filter(entry -> sql.contains(entry.getKey()))
-        .reduce((first, next) -> next.getKey().length() > first.getKey().length() ? next : first)
-        .map(entry -> sql.replace(entry.getKey(), entry.getValue()))
-        .orElse(sql);
-  }
 }

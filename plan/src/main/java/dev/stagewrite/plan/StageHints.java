@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  *     the same columns without that operator. Either query is right for any batch.
  * @param heapJoin a join that a batch may compute without DuckDB
  * @param repeatedKeys a source from which a batch may drop rows
+ * @param attachedMatches a join by position for which a batch needs no hash table
  */
 public record StageHints(
     List<String> disabledOptimizers,
     List<JoinOption> joinOptions,
     @Nullable String unreducedSql,
     @Nullable HeapJoin heapJoin,
-    @Nullable RepeatedKeys repeatedKeys) {
+    @Nullable RepeatedKeys repeatedKeys,
+    @Nullable AttachedMatches attachedMatches) {
   /** No hints. */
   public static final StageHints NONE = of(List.of(), List.of(), null);
 
@@ -27,11 +29,12 @@ public record StageHints(
       List<String> disabledOptimizers,
       List<JoinOption> joinOptions,
       @Nullable String unreducedSql) {
-    return new StageHints(disabledOptimizers, joinOptions, unreducedSql, null, null);
+    return new StageHints(disabledOptimizers, joinOptions, unreducedSql, null, null, null);
   }
 
   /** Returns these hints with another {@link #unreducedSql}. */
   public StageHints withUnreducedSql(@Nullable String sql) {
-    return new StageHints(disabledOptimizers, joinOptions, sql, heapJoin, repeatedKeys);
+    return new StageHints(
+        disabledOptimizers, joinOptions, sql, heapJoin, repeatedKeys, attachedMatches);
   }
 }

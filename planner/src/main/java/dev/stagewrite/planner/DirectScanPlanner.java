@@ -132,7 +132,14 @@ final class DirectScanPlanner {
       return uncheckedSql;
     }
     Join found =
-        new Join(JoinType.SEMI, false, selection.left(), selection.right(), selection.keys(), selection.conditions(), null);
+        new Join(
+            JoinType.SEMI,
+            false,
+            selection.left(),
+            selection.right(),
+            selection.keys(),
+            selection.conditions(),
+            null);
     boolean hasDeletes =
         subplan.sources().stream()
             .anyMatch(
@@ -148,7 +155,8 @@ final class DirectScanPlanner {
   }
 
   private static String formatColumn(Operator rows, String column) {
-    return SqlPrinter.formatRelation(new Relation(rows, List.of(column), List.of()), List.of(column));
+    return SqlPrinter.formatRelation(
+        new Relation(rows, List.of(column), List.of()), List.of(column));
   }
 
   /** Any other item may change the row count, as unnest does, even if no operator reads it. */
@@ -192,8 +200,11 @@ final class DirectScanPlanner {
   }
 
   static boolean selectsByRowNumber(Join join) {
-    return (join.type() == JoinType.ANTI || join.type() == JoinType.SEMI)
-        && !join.isAsOf()
+    return (join.type() == JoinType.ANTI || join.type() == JoinType.SEMI) && joinsByRowNumber(join);
+  }
+
+  static boolean joinsByRowNumber(Join join) {
+    return !join.isAsOf()
         && join.conditions().stream().allMatch(PositionCheck::isCheck)
         && join.keys().size() == 1
         && join.left() instanceof Window window

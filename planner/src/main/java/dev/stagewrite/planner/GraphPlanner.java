@@ -183,6 +183,9 @@ final class GraphPlanner {
                 chosen.root(),
                 relation.columns(),
                 relation.order().isEmpty() || hasFinalOrder(sql) ? relation.order() : List.of()));
+    if (relation.order().isEmpty()) {
+      rows = rows.withStage(graph.stages().get(graph.stages().size() - 1));
+    }
     return new LayoutPlanner(context, settings.sizing(), layout, sourceRemover.apply(graph), rows)
         .planLayout(settings.isAdaptive());
   }

@@ -108,14 +108,11 @@ record HeapJoinPlanner(Join join, Input left, Input right) {
     Operator rows = join.conditions().isEmpty() ? view : new Filter(view, join.conditions());
     Map<String, String> replacements = new TreeMap<>();
     for (StageQuery query : queries) {
-      Relation relation = query.relation();
       replacements.put(
           printer.apply(query),
           copied.isPresent()
               ? formatCopy(columns, query.names())
-              : printer.apply(
-                  new StageQuery(
-                      relation.mapOperator(root -> replaceJoin(root, rows)), query.names())));
+              : printer.apply(query.replaceOperator(join, rows)));
     }
     return Optional.of(
         new HeapJoin(
@@ -178,9 +175,5 @@ record HeapJoinPlanner(Join join, Input left, Input right) {
     return IntStream.range(0, columns.size())
         .mapToObj(index -> columns.get(index) + " AS " + names.get(index))
         .collect(Collectors.joining(", ", "SELECT ", " FROM " + VIEW_NAME));
-  }
-
-  private Operator replaceJoin(Operator operator, Operator rows) {
-    return operator.equals(join) ? rows : operator.mapInputs(input -> replaceJoin(input, rows));
   }
 }

@@ -212,7 +212,7 @@ final class HotKeyPlanner {
             || partials.contains(operator));
   }
 
-  private static Operator replaceOperator(Operator root, Operator original, Operator replacement) {
+  static Operator replaceOperator(Operator root, Operator original, Operator replacement) {
     return root.equals(original)
         ? replacement
         : root.mapInputs(input -> replaceOperator(input, original, replacement));

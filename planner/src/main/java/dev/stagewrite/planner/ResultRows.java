@@ -3,6 +3,7 @@ package dev.stagewrite.planner;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.plan.ExchangeColumn;
+import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.sql.relation.ColumnPruner;
 import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.Relation;
@@ -10,6 +11,7 @@ import dev.stagewrite.sql.relation.SortKey;
 import dev.stagewrite.sql.relation.SqlPrinter;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sql the user's SQL
  * @param relation the stage's operators, unless it runs that SQL unchanged
+ * @param stageSql if not null, a query of the rows. The stage's hints apply only to SQL that
+ *     contains it.
  */
-record ResultRows(List<Column> columns, String sql, @Nullable Relation relation) {
+record ResultRows(
+    List<Column> columns, String sql, @Nullable Relation relation, @Nullable String stageSql) {
+  ResultRows(List<Column> columns, String sql, @Nullable Relation relation) {
+    this(columns, sql, relation, null);
+  }
+
+  /** Returns these rows, as the query of {@code stage} returns them without a sort. */
+  ResultRows withStage(StagePlan stage) {
+    return new ResultRows(columns, sql, relation, stage.sql());
+  }
+
   /** Returns the name of the rows' column for a table column. */
   String resolveColumn(String tableColumn) {
     return getName(
@@ -58,10 +72,14 @@ record ResultRows(List<Column> columns, String sql, @Nullable Relation relation)
 
   /** Returns a table expression of the rows, without their final ORDER BY. */
   String formatTable() {
-    return relation == null
+    return relation == null || (stageSql != null && listExchangeColumns().size() == columns.size())
         ? IntStream.range(0, columns.size())
             .mapToObj(this::getName)
-            .collect(Collectors.joining(", ", "(" + sql + "\n) result_rows(", ")"))
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "(" + Objects.requireNonNullElse(stageSql, sql) + "\n) result_rows(",
+                    ")"))
         : "("
             + SqlPrinter.formatRelation(
                 new Relation(relation.operator(), relation.listRequiredColumns(), List.of()),
@@ -72,7 +90,10 @@ record ResultRows(List<Column> columns, String sql, @Nullable Relation relation)
   /** Returns the same columns of another query, which is given in both forms. */
   ResultRows replaceQuery(String otherSql, Operator root) {
     return new ResultRows(
-        columns, otherSql, relation == null ? null : relation.mapOperator(unused -> root));
+        columns,
+        otherSql,
+        relation == null ? null : relation.mapOperator(unused -> root),
+        stageSql == null ? null : otherSql);
   }
 
   /** Returns rows that may lack the columns outside {@code names}, for {@link #formatTable}. */

@@ -354,6 +354,8 @@ final class StageGraphBuilder {
                 ? files -> context.divider().splitForExchange(files, chooseRoundCount(subplan))
                 : context.divider()::splitForTable);
     checkKeyTypes(subplan);
+    List<StageQuery> queries =
+        unreducedQuery == null ? List.of(query) : List.of(query, unreducedQuery);
     Map<String, Set<String>> enumCandidates =
         stageBatches.size() > 1 ? EnumCandidates.findCandidates(subplan) : Map.of();
     batches.add(stageBatches);
@@ -384,16 +386,10 @@ final class StageGraphBuilder {
                 subplan.joinOptions(),
                 unreducedQuery == null ? null : printer.apply(unreducedQuery),
                 HeapJoinPlanner.findJoin(subplan)
-                    .flatMap(
-                        join ->
-                            join.createHint(
-                                unreducedQuery == null
-                                    ? List.of(query)
-                                    : List.of(query, unreducedQuery),
-                                this::getSink,
-                                printer))
+                    .flatMap(join -> join.createHint(queries, this::getSink, printer))
                     .orElse(null),
-                findRepeatedKeys(subplan))));
+                findRepeatedKeys(subplan),
+                AttachedMatchesPlanner.findHint(subplan, queries, printer).orElse(null))));
   }
 
   private static @Nullable RepeatedKeys findRepeatedKeys(Subplan subplan) {

@@ -1,5 +1,6 @@
 package dev.stagewrite.planner;
 
+import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.Relation;
 import dev.stagewrite.sql.relation.SqlPrinter;
 import java.util.List;
@@ -8,5 +9,16 @@ import java.util.List;
 record StageQuery(Relation relation, List<String> names) {
   String formatSql() {
     return SqlPrinter.formatRelation(relation, names);
+  }
+
+  /** Returns a query of all columns of {@code root}, under their own names. */
+  static StageQuery of(Operator root) {
+    return new StageQuery(new Relation(root, root.listColumns(), List.of()), root.listColumns());
+  }
+
+  StageQuery replaceOperator(Operator original, Operator replacement) {
+    return new StageQuery(
+        relation.mapOperator(root -> HotKeyPlanner.replaceOperator(root, original, replacement)),
+        names);
   }
 }

@@ -1,8 +1,10 @@
 package dev.stagewrite.planner;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.executor.ScanReader;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
@@ -11,6 +13,7 @@ import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,12 @@ class PositionJoinTest {
         """
         SELECT range * 2 % 3401 AS k, range % 90 AS maximum,
           sha256(range::VARCHAR) || sha256((-range - 1)::VARCHAR) AS note FROM range(3600)""",
+        2);
+    fixture.addInput(
+        "u",
+        """
+        SELECT range * 2 % 3401 AS k, range % 90 AS maximum, nullif('L' || range % 7, 'L3') AS label
+        FROM range(3300)""",
         2);
     fixture.addInput("early", "SELECT range AS n, range % 7 AS maximum FROM range(2000)", 2);
   }
@@ -89,6 +98,36 @@ class PositionJoinTest {
         .isEqualTo(expectsPositions);
   }
 
+  /** The keys of {@code u} are unique. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT n, payload, maximum, label FROM e JOIN u USING (k)
+          true  | SELECT n, payload, label FROM e LEFT JOIN u ON e.k = u.k AND weight > maximum
+          true  | SELECT n, payload FROM e ANTI JOIN s USING (k)
+          true  | SELECT n, payload FROM e JOIN u ON e.k + 1 = u.k AND weight > 100 + maximum
+          true  | SELECT e.*, weight - maximum AS excess FROM LATEST e JOIN u USING (k) WHERE weight > maximum
+          true  | SELECT label, max(payload) AS last FROM (FROM LATEST WHERE n % 5 > 0) JOIN u USING (k) GROUP BY 1
+          false | SELECT n, payload, maximum FROM e JOIN (FROM u UNION ALL FROM u) USING (k)
+          false | SELECT n, payload, maximum FROM (FROM e WHERE n % 3 > 0) JOIN u USING (k)
+          """)
+  void decodesOnlyTheRowsThatHaveOneMatch(boolean expectsSelection, String sql) {
+    QueryRequest request = createRequest(sql);
+    Job job = fixture.openJob(request);
+    List<List<ScanReader>> readers = ScanReaders.runJob(job, directory);
+    fixture.assertSameRows(job.getTable(), request.sql());
+    List<StagePlan> stages = QueryPlan.of(job).stages();
+    int attachingIndex =
+        IntStream.range(0, stages.size())
+            .filter(index -> !stages.get(index).listExchanges(ReadMode.BY_SPLIT).isEmpty())
+            .max()
+            .orElseThrow();
+    assertThat(readers.get(attachingIndex))
+        .containsOnly(expectsSelection ? ScanReader.HEAP : ScanReader.FUNCTION);
+  }
+
   /** The readers may skip different rows of a scan that only the other side's bounds prune. */
   @Test
   void doesNotNumberTheRowsOfAPrunedScan() {
@@ -118,6 +157,7 @@ class PositionJoinTest {
     assertThat(joinsPositions(plan)).isTrue();
     StagePlan attaching = plan.stages().get(plan.stages().size() - 2);
     assertThat(attaching.listScans()).hasSize(1);
+    assertThat(requireNonNull(attaching.hints().attachedMatches()).appliesTo(attaching)).isTrue();
     assertThat(attaching.sink()).isInstanceOf(ExchangeSink.class);
   }
 }

@@ -1,8 +1,10 @@
 package dev.stagewrite.exchange.block;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive blocks on the heap, from which any rows can be copied to vectors. */
@@ -53,13 +55,19 @@ final class DecodedRows implements AutoCloseable {
     }
   }
 
-  /** Replaces the rows by those of {@code file}, and returns false if they are too large. */
-  boolean loadFile(RowType rowType, BlockFile file, long limitBytes) throws IOException {
-    if (file.countRows() * (INDEX_BYTES + (long) Long.BYTES * columns.size()) > limitBytes) {
+  /**
+   * Replaces the rows by those of {@code file}, and returns false if they are too large or have a
+   * list.
+   */
+  boolean loadFile(RowType rowType, BlockFile file, long limitBytes) {
+    if (!supportsType(rowType)
+        || file.countRows() * (INDEX_BYTES + (long) Long.BYTES * columns.size()) > limitBytes) {
       return false;
     }
     try (BlockReader reader = new BlockReader(rowType, file, List.of(), null)) {
       loadBlocks(reader, limitBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read the exchanged rows in " + file.getPath(), e);
     }
     return rowCount == file.countRows();
   }
@@ -106,6 +114,30 @@ final class DecodedRows implements AutoCloseable {
     }
     column.selectRows(columns.get(columnIndex), presentRows, 0, presentCount, context);
     column.fillVector(vector, count, positions, context);
+  }
+
+  /** Returns a scan, on one thread, of the first {@code selectedCount} of {@code selectedRows}. */
+  ChunkFiller scanRows(int[] selectedRows, int selectedCount, List<Integer> projection) {
+    return new ChunkFiller() {
+      private final int[] chunkRows = new int[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
+      private int position;
+
+      @Override
+      public int fillChunk(IntFunction<ByteBuffer> vectors) {
+        int count = Math.min(chunkRows.length, selectedCount - position);
+        System.arraycopy(selectedRows, position, chunkRows, 0, count);
+        position += count;
+        for (int index = 0; index < projection.size(); index++) {
+          fillVector(projection.get(index), chunkRows, count, false, vectors.apply(index));
+        }
+        return count;
+      }
+
+      @Override
+      public ChunkFiller selectThreadFiller(Object threadKey) {
+        return this;
+      }
+    };
   }
 
   @Override

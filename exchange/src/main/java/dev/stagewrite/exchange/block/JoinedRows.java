@@ -4,7 +4,6 @@ import static dev.stagewrite.exchange.block.KeyTable.NO_ROW;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -66,14 +65,9 @@ public final class JoinedRows extends HeapRows {
 
   /** Replaces the inputs, and returns false if DuckDB must join them, because it can spill. */
   public boolean loadRows(BlockFile newProbeFile, BlockFile buildFile, List<Column> newColumns) {
-    try {
-      if (!DecodedRows.supportsType(probe.rowType())
-          || !DecodedRows.supportsType(build.rowType())
-          || !buildRows.loadFile(build.rowType(), buildFile, limitBytes)) {
-        return false;
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the exchanged rows in " + buildFile.getPath(), e);
+    if (!DecodedRows.supportsType(probe.rowType())
+        || !buildRows.loadFile(build.rowType(), buildFile, limitBytes)) {
+      return false;
     }
     table.loadKeys(
         buildRows.getWords(build.keyIndex()),

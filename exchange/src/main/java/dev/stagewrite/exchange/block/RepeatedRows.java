@@ -1,12 +1,8 @@
 package dev.stagewrite.exchange.block;
 
 import dev.stagewrite.engine.ResultStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +34,7 @@ public final class RepeatedRows extends HeapRows {
    * @param keyIndex a column whose equal values have equal bits
    */
   public boolean loadRows(BlockFile file, int keyIndex) {
-    if (!decodeFile(file)) {
+    if (!rows.loadFile(rowType, file, limitBytes)) {
       return false;
     }
     selectRows(rows.getWords(keyIndex), rows.findNullBits(keyIndex));
@@ -47,7 +43,7 @@ public final class RepeatedRows extends HeapRows {
 
   /** As above, for any key. {@code hashQuery} delivers its UBIGINT hashes in the file's order. */
   public boolean loadRows(BlockFile file, Consumer<ResultStream.ChunkConsumer> hashQuery) {
-    if (!decodeFile(file)) {
+    if (!rows.loadFile(rowType, file, limitBytes)) {
       return false;
     }
     hashes = ColumnBuffer.ensureCapacity(hashes, rows.getRowCount());
@@ -66,14 +62,6 @@ public final class RepeatedRows extends HeapRows {
     }
     selectRows(hashes, null);
     return true;
-  }
-
-  private boolean decodeFile(BlockFile file) {
-    try {
-      return DecodedRows.supportsType(rowType) && rows.loadFile(rowType, file, limitBytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the exchanged rows in " + file.getPath(), e);
-    }
   }
 
   private void selectRows(long[] keys, long @Nullable [] nullBits) {
@@ -100,26 +88,7 @@ public final class RepeatedRows extends HeapRows {
 
   @Override
   ChunkFiller startScan(RowType unused, List<Integer> projection, @Nullable AllocationProbe probe) {
-    return new ChunkFiller() {
-      private final int[] chunkRows = new int[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
-      private int position;
-
-      @Override
-      public int fillChunk(IntFunction<ByteBuffer> vectors) {
-        int count = Math.min(chunkRows.length, selectedCount - position);
-        System.arraycopy(selectedRows, position, chunkRows, 0, count);
-        position += count;
-        for (int index = 0; index < projection.size(); index++) {
-          rows.fillVector(projection.get(index), chunkRows, count, false, vectors.apply(index));
-        }
-        return count;
-      }
-
-      @Override
-      public ChunkFiller selectThreadFiller(Object threadKey) {
-        return this;
-      }
-    };
+    return rows.scanRows(selectedRows, selectedCount, projection);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -58,11 +59,26 @@ public final class ScanFunction implements AutoCloseable {
    */
   public void runWithFile(
       ScanFile scannedFile, Map<String, ValueSet> rowFilters, Runnable statements) {
+    runWithFile(scannedFile, rowFilters, null, statements);
+  }
+
+  /** As above, for only the rows whose index is in {@code keptRows}, unless that is null. */
+  public void runWithFile(
+      ScanFile scannedFile,
+      Map<String, ValueSet> rowFilters,
+      @Nullable BitSet keptRows,
+      Runnable statements) {
     runWithScan(
         new Scan(
             scannedFile.getSignature(),
             scannedFile.getRowCount(),
-            () -> new ScanCursor(scannedFile, rowFilters, decompressor)),
+            () -> {
+              ScanCursor cursor = new ScanCursor(scannedFile, rowFilters, decompressor);
+              if (keptRows != null) {
+                cursor.setKeptRows(keptRows);
+              }
+              return cursor;
+            }),
         statements);
   }
 
