@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +23,7 @@ public final class RecordBuffer implements AutoCloseable {
   private final TextFile file;
   private final InputStream content;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
+  private CharBuffer decodedText = CharBuffer.allocate(0);
   private byte[] bytes = new byte[INITIAL_BYTES];
   private long baseOffset;
   private int limit;
@@ -89,15 +90,24 @@ public final class RecordBuffer implements AutoCloseable {
 
   /** Returns why a part of the window is not text, or null. */
   public @Nullable String findEncodingProblem(int start, int end) {
-    try {
-      return decoder.decode(ByteBuffer.wrap(bytes, start, end - start)).toString().indexOf('\0') < 0
-          ? null
-          : "the row has a NUL byte. If the file is UTF-16 instead of UTF-8, pass "
-              + file.getOptions().formatArgument("encoding=UTF-16LE");
-    } catch (CharacterCodingException e) {
+    if (decodedText.capacity() < end - start) {
+      decodedText = CharBuffer.allocate(end - start);
+    }
+    if (decoder
+        .reset()
+        .decode(
+            ByteBuffer.wrap(bytes, start, end - start), decodedText.clear(), /* endOfInput= */ true)
+        .isError()) {
       return "the text is not UTF-8. Save the file as UTF-8, or pass %s (or UTF-16, or its other encoding)"
           .formatted(file.getOptions().formatArgument("encoding=windows-1252"));
     }
+    for (int index = start; index < end; index++) {
+      if (bytes[index] == 0) {
+        return "the row has a NUL byte. If the file is UTF-16 instead of UTF-8, pass "
+            + file.getOptions().formatArgument("encoding=UTF-16LE");
+      }
+    }
+    return null;
   }
 
   /** Returns the start of a value or a row, for messages. */

@@ -1,7 +1,5 @@
 package dev.stagewrite.input.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -10,7 +8,7 @@ import java.util.Arrays;
  * Checked rows in the one dialect that DuckDB parses: each field follows a comma, text is quoted,
  * and an empty field is NULL. A row starts with the number of its file.
  */
-public final class RowBuffer {
+public final class RowBuffer implements RowOutput {
   /** The options of {@code read_csv} for this dialect. */
   public static final String READ_OPTIONS =
       "auto_detect = false, header = false, delim = ',', quote = '\"', escape = '\"', new_line = '\\n', allow_quoted_nulls = false, hive_partitioning = false, parallel = false";
@@ -27,34 +25,27 @@ public final class RowBuffer {
     fieldsStart = size;
   }
 
-  /** Removes the fields of the current row. */
+  @Override
   public void discardFields() {
     size = fieldsStart;
   }
 
+  @Override
   public void appendNull() {
     reserveBytes(1);
     bytes[size++] = ',';
   }
 
-  /** Appends a number, a date or a boolean, which needs no quotes. */
+  @Override
   public void appendValue(byte[] source, int start, int end) {
     reserveBytes(end - start + 1);
     bytes[size++] = ',';
-    System.arraycopy(source, start, bytes, size, end - start);
-    size += end - start;
-  }
-
-  /** Gives the latest value, which has {@code length} bytes, a decimal point. */
-  public void replaceDecimalComma(int length) {
-    for (int index = size - length; index < size; index++) {
-      if (bytes[index] == ',') {
-        bytes[index] = '.';
-      }
+    for (int index = start; index < end; index++) {
+      bytes[size++] = source[index] == ',' ? (byte) '.' : source[index];
     }
   }
 
-  /** Appends UTF-8 text. */
+  @Override
   public void appendText(byte[] source, int start, int end) {
     reserveBytes(2 * (end - start) + 3);
     byte[] target = bytes;
@@ -70,19 +61,6 @@ public final class RowBuffer {
     }
     target[next++] = '"';
     size = next;
-  }
-
-  /** Appends text, or any value in the spelling that DuckDB casts to its type. */
-  public void appendText(String text) {
-    byte[] source = text.getBytes(UTF_8);
-    appendText(source, 0, source.length);
-  }
-
-  /** Appends the fields that lie between two sizes of {@code other}. */
-  public void appendFields(RowBuffer other, int start, int end) {
-    reserveBytes(end - start);
-    System.arraycopy(other.bytes, start, bytes, size, end - start);
-    size += end - start;
   }
 
   public void endRow() {

@@ -8,7 +8,7 @@ public interface RowReader extends AutoCloseable {
   boolean readRow();
 
   /** Appends the row's values to {@code output}. Returns why the row is malformed, or null. */
-  @Nullable String appendValues(RowBuffer output);
+  @Nullable String appendValues(RowOutput output);
 
   /** Returns the row as the file has it. */
   String getRowText();

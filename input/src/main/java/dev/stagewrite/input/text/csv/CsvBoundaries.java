@@ -47,7 +47,9 @@ final class CsvBoundaries {
     List<Run> runs = new ArrayList<>();
     try (RecordBuffer buffer = new RecordBuffer(file, offset)) {
       while (true) {
-        for (int index = 0; index < buffer.getLimit(); index++) {
+        for (int index = 0;
+            index < buffer.getLimit();
+            index = findNextIndex(runs, syntax, buffer, index)) {
           advanceRuns(runs, syntax, buffer.getBytes()[index], buffer.getOffset(index));
           if (runs.size() == 1 && runs.get(0).boundary != NONE) {
             return runs.get(0).boundary;
@@ -61,6 +63,43 @@ final class CsvBoundaries {
         buffer.advanceTo(buffer.getLimit());
       }
     }
+  }
+
+  /**
+   * In a file without quotes, one run stays inside a quoted cell for 2 MiB. So from the end of a
+   * record, this skips to the end of the last record that leaves both runs as they are.
+   */
+  private static int findNextIndex(
+      List<Run> runs, CsvSyntax syntax, RecordBuffer buffer, int index) {
+    byte[] bytes = buffer.getBytes();
+    if (runs.size() != 2 || !isRecordEnd(bytes[index])) {
+      return index + 1;
+    }
+    int quotedIndex = runs.get(0).state == CsvSyntax.QUOTED ? 0 : 1;
+    Run quoted = runs.get(quotedIndex);
+    Run other = runs.get(1 - quotedIndex);
+    if (quoted.state != CsvSyntax.QUOTED
+        || other.state != CsvSyntax.CELL_START
+        || other.boundary == NONE) {
+      return index + 1;
+    }
+    int end =
+        (int)
+            Math.min(
+                buffer.getLimit(),
+                quoted.cellOffset + CsvSyntax.MAXIMUM_CELL_BYTES - buffer.getOffset(0));
+    int next = index + 1;
+    while (next < end && syntax.getTransition(CsvSyntax.QUOTED, bytes[next]) == CsvSyntax.QUOTED) {
+      next = syntax.skipContent(CsvSyntax.QUOTED, bytes, next + 1, end);
+    }
+    do {
+      next--;
+    } while (!isRecordEnd(bytes[next]));
+    return Math.max(next, index + 1);
+  }
+
+  private static boolean isRecordEnd(byte character) {
+    return character == '\n' || character == '\r';
   }
 
   private static void advanceRuns(List<Run> runs, CsvSyntax syntax, byte character, long offset) {

@@ -5,16 +5,14 @@ import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.PlainValues;
 import dev.stagewrite.input.text.RecordBuffer;
-import dev.stagewrite.input.text.RowBuffer;
+import dev.stagewrite.input.text.RowOutput;
 import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.input.text.ValueConversions;
 import dev.stagewrite.input.text.ValueFormat;
 import dev.stagewrite.input.text.ValueSample;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +26,7 @@ public final class CsvCellConverter {
   public static final Pattern TIME_RANGE_PATTERN =
       Pattern.compile("(?i)[^:]{6,20}\\h\\d\\d?:\\d\\d(\\h?[AP]M)?(?<space>\\h?)-\\d\\d(:\\d\\d)?");
 
-  /** Holds the dates of a few years, which take far longer to parse than to look up. */
-  private static final int MAXIMUM_CACHE_SIZE = 1024;
+  private static final int DATE_LENGTH = "13.01.2027".length();
 
   /** Equals no byte. */
   private static final int NO_SEPARATOR = Integer.MAX_VALUE;
@@ -44,7 +41,13 @@ public final class CsvCellConverter {
   private final boolean isInferredNumber;
   private final boolean refusesTimeRanges;
   private final int decimalSeparator;
-  private final Map<String, String> spellingsByText = new HashMap<>();
+  private final SpellingCache spellings = new SpellingCache(this::convertText);
+  private final byte[] reorderedDate = new byte["2027-01-13 09:05:30.123456".length()];
+
+  /**
+   * The index of the day in a date that ends with its year; -1 unless the file has that one format.
+   */
+  private final int dayIndex;
 
   /** Takes the {@code formats} that {@link #narrowFormats} leaves. */
   public CsvCellConverter(
@@ -68,6 +71,10 @@ public final class CsvCellConverter {
         !isDeclared
             && column.type().equals(SqlType.TIMESTAMPTZ)
             && formats.equals(narrowFormats(options, column, delimiter, new ValueSample()));
+    dayIndex =
+        formats.equals(List.of(ValueFormat.DMY))
+            ? 0
+            : formats.equals(List.of(ValueFormat.MDY)) ? 3 : -1;
     if (formats.size() > 1) {
       decimalSeparator = delimiter == ',' ? '.' : NO_SEPARATOR;
     } else {
@@ -112,14 +119,14 @@ public final class CsvCellConverter {
   }
 
   /** Appends a cell that is not NULL. Returns false if it does not fit. */
-  boolean appendCell(CsvRecord record, int cell, RowBuffer output) {
+  boolean appendCell(CsvRecord record, int cell, RowOutput output) {
     byte[] bytes = record.getBytes();
     int start = record.getStart(cell);
     int end = record.getEnd(cell);
     if (column.type().getKind() == SqlType.Kind.VARCHAR) {
       if (textReason != null
           && !isSortableTime(bytes, start, end)
-          && convertText(record.getCell(cell)) == null) {
+          && spellings.findSpelling(bytes, start, end) == null) {
         return false;
       }
       output.appendText(bytes, start, end);
@@ -129,18 +136,41 @@ public final class CsvCellConverter {
     if (PlainValues.isPlain(column.type(), bytes, start, end, decimalSeparator)
         && (!mayBeCode || hasFullScale(bytes, start, end))) {
       output.appendValue(bytes, start, end);
-      if (decimalSeparator == ',') {
-        output.replaceDecimalComma(end - start);
-      }
+
+    } else if (reorderDate(bytes, start, end)) {
+      output.appendValue(reorderedDate, 0, end - start);
     } else {
-      String text = record.getCell(cell);
-      String spelling = convertText(text);
-      if (spelling == null || (mayBeCode && altersQuotedNumber(text))) {
+      byte[] spelling = spellings.findSpelling(bytes, start, end);
+      if (spelling == null || (mayBeCode && altersQuotedNumber(record.getCell(cell)))) {
         return false;
       }
-      output.appendText(spelling);
+      output.appendText(spelling, 0, spelling.length);
     }
     return true;
+  }
+
+  /**
+   * Writes a cell such as 13.01.2027 09:05:30 with its year first, and returns whether it is then
+   * plain.
+   */
+  private boolean reorderDate(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (dayIndex < 0
+        || length < DATE_LENGTH
+        || length > reorderedDate.length
+        || column.type().getKind() == SqlType.Kind.TIMESTAMPTZ) {
+      return false;
+    }
+    byte separator = bytes[start + 2];
+    System.arraycopy(bytes, start, reorderedDate, 0, length);
+    System.arraycopy(bytes, start + 6, reorderedDate, 0, 4);
+    System.arraycopy(bytes, start + 3 - dayIndex, reorderedDate, 5, 2);
+    System.arraycopy(bytes, start + dayIndex, reorderedDate, 8, 2);
+    reorderedDate[4] = '-';
+    reorderedDate[7] = '-';
+    return (separator == '.' || separator == '/' || separator == '-')
+        && bytes[start + 5] == separator
+        && PlainValues.isPlain(column.type(), reorderedDate, 0, length, NO_SEPARATOR);
   }
 
   /** Returns whether a plain number has exactly the decimal places of the column's type. */
@@ -172,8 +202,8 @@ public final class CsvCellConverter {
     if (column.type().getKind() == SqlType.Kind.VARCHAR && textReason == null) {
       return text;
     }
-    String spelling = spellingsByText.get(text);
-    if (spelling == null && findSampleConflict(text) == null) {
+    String spelling = null;
+    if (findSampleConflict(text) == null) {
       List<ValueFormat.Value> readings = listReadings(text);
       if (textReason != null) {
         spelling = text;
@@ -183,12 +213,6 @@ public final class CsvCellConverter {
         spelling =
             ValueConversions.convertValue(
                 text, readings.isEmpty() ? null : readings.get(0), column.type(), timeZone);
-      }
-      if (spellingsByText.size() == MAXIMUM_CACHE_SIZE) {
-        spellingsByText.clear();
-      }
-      if (spelling != null) {
-        spellingsByText.put(text, spelling);
       }
     }
     return spelling;

@@ -67,24 +67,22 @@ public final class CsvRecord implements AutoCloseable {
     cellCount = 0;
     hasBrokenQuote = false;
     int index = recordStart;
-    for (; index < limit; index++) {
+    while (index < limit) {
       signBits |= bytes[index] - 1;
       int next = syntax.getTransition(state, bytes[index]);
-      if (next == state) {
-        continue;
-      }
-      if (next == CsvSyntax.CELL_END) {
+      if (next < CsvSyntax.STATE_COUNT) {
+        state = next;
+      } else if (next == CsvSyntax.CELL_END) {
         addCell(cellStart, index, state);
         cellStart = index + 1;
         state = CsvSyntax.CELL_START;
       } else if (next == CsvSyntax.RECORD_END) {
         break;
-      } else if (next == CsvSyntax.MALFORMED) {
+      } else {
         hasBrokenQuote = true;
         state = CsvSyntax.UNQUOTED;
-      } else {
-        state = next;
       }
+      index = syntax.skipContent(state, bytes, index + 1, limit);
     }
     boolean isOpen = state == CsvSyntax.QUOTED || state == CsvSyntax.AFTER_BACKSLASH;
     if (index == limit && !buffer.isAtEnd() && index - cellStart <= CsvSyntax.MAXIMUM_CELL_BYTES) {

@@ -7,7 +7,7 @@ import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.DirectoryValue;
 import dev.stagewrite.input.text.RecordBuffer;
-import dev.stagewrite.input.text.RowBuffer;
+import dev.stagewrite.input.text.RowOutput;
 import dev.stagewrite.input.text.RowReader;
 import dev.stagewrite.input.text.TextFile;
 import dev.stagewrite.input.text.TextOptions;
@@ -175,7 +175,7 @@ public final class CsvRowReader implements RowReader {
   }
 
   @Override
-  public @Nullable String appendValues(RowBuffer output) {
+  public @Nullable String appendValues(RowOutput output) {
     if (rows.getProblem() != null) {
       return rows.getProblem() + record.describeEscapeOption();
     }

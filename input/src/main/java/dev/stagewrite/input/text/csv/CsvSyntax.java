@@ -27,12 +27,17 @@ final class CsvSyntax {
   /** Text follows a closing quote. */
   static final int MALFORMED = 8;
 
+  private static final long QUOTE_PATTERN = ByteSearch.repeatByte('"');
+  private static final long BACKSLASH_PATTERN = ByteSearch.repeatByte('\\');
+
   private final char delimiter;
+  private final long delimiterPattern;
   private final boolean hasBackslashEscapes;
   private final byte[] transitions = new byte[STATE_COUNT << Byte.SIZE];
 
   CsvSyntax(char delimiter, boolean hasBackslashEscapes) {
     this.delimiter = delimiter;
+    this.delimiterPattern = ByteSearch.repeatByte(delimiter);
     this.hasBackslashEscapes = hasBackslashEscapes;
     for (int index = 0; index < transitions.length; index++) {
       transitions[index] = (byte) computeTransition(index >> Byte.SIZE, index & 0xFF);
@@ -41,6 +46,20 @@ final class CsvSyntax {
 
   boolean hasBackslashEscapes() {
     return hasBackslashEscapes;
+  }
+
+  /**
+   * Skips some of the bytes from {@code start} that keep {@code state}, but no NUL and none outside
+   * ASCII. Returns the index after them.
+   */
+  int skipContent(int state, byte[] bytes, int start, int end) {
+    if (state == UNQUOTED) {
+      return ByteSearch.skipOrdinaryBytes(
+          bytes, start, end, delimiterPattern, delimiterPattern, '\r' + 1);
+    }
+    return state == QUOTED
+        ? ByteSearch.skipOrdinaryBytes(bytes, start, end, QUOTE_PATTERN, BACKSLASH_PATTERN, 1)
+        : start;
   }
 
   /** Returns the state or the event that follows {@code character} in {@code state}. */

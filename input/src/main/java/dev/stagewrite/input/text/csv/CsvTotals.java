@@ -22,6 +22,11 @@ final class CsvTotals {
 
   private static final int HASH_BITS = 16;
 
+  /** With these bits set, l, m, n and o in either case are all {@link #LETTER_PATTERN}. */
+  private static final long IGNORED_BITS = ByteSearch.repeatByte(0x23);
+
+  private static final long LETTER_PATTERN = ByteSearch.repeatByte('o');
+
   /** By hash, three bytes of each {@link #WORD}. The patterns run only on cells that have one. */
   private static final boolean[] STEMS = new boolean[1 << HASH_BITS];
 
@@ -48,6 +53,9 @@ final class CsvTotals {
   /** Returns whether a cell is a total word, or contains one while a named column is empty. */
   boolean hasTotalLabel(CsvRecord record) {
     int width = layout.header().size();
+    if (!mayHaveStem(record.getBytes(), record.getStart(0), record.getEnd(width - 1))) {
+      return false;
+    }
     boolean hasEmptyCell = false;
     for (int cell = 0; cell < width; cell++) {
       hasEmptyCell |= record.isEmpty(cell) && layout.isNamed(cell);
@@ -89,6 +97,25 @@ final class CsvTotals {
           Arrays.copyOfRange(record.getBytes(), record.getStart(cell), record.getEnd(cell));
     }
     return isLabel;
+  }
+
+  /** Tests a whole row. The second or third byte of each stem is l, m or o, or is outside ASCII. */
+  private static boolean mayHaveStem(byte[] text, int start, int end) {
+    int index = start;
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+      long word = ByteSearch.readWord(text, index);
+      for (long mask =
+              ByteSearch.matchEqual(word | IGNORED_BITS, LETTER_PATTERN)
+                  | ByteSearch.matchOutsideRange(word, 0);
+          mask != 0;
+          mask &= mask - 1) {
+        int match = index + ByteSearch.findFirstMatch(mask);
+        if (hasStem(text, Math.max(start, match - 2), Math.min(end, match + 2))) {
+          return true;
+        }
+      }
+    }
+    return hasStem(text, Math.max(start, index - 2), end);
   }
 
   private static boolean hasStem(byte[] text, int start, int end) {

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.DirectoryValue;
-import dev.stagewrite.input.text.RowBuffer;
+import dev.stagewrite.input.text.RowOutput;
 import dev.stagewrite.input.text.RowReader;
 import dev.stagewrite.input.text.TextFile;
 import dev.stagewrite.input.text.TextOptions;
@@ -26,8 +26,6 @@ public final class JsonRowReader implements RowReader {
   private final List<Field> outputFields = new ArrayList<>();
 
   /** The current row's fields in the order of its keys. */
-  private final RowBuffer values = new RowBuffer();
-
   private static final class Field {
     final Column column;
     boolean isRead;
@@ -36,8 +34,7 @@ public final class JsonRowReader implements RowReader {
     /** The offset of the latest row that has this key. */
     long rowOffset = -1;
 
-    int start;
-    int end;
+    @Nullable String spelling;
 
     Field(Column column) {
       this.column = column;
@@ -64,17 +61,19 @@ public final class JsonRowReader implements RowReader {
   }
 
   @Override
-  public @Nullable String appendValues(RowBuffer output) {
-    values.discardFields();
+  public @Nullable String appendValues(RowOutput output) {
+
     String problem = lines.parseObject(this::readFields);
     if (problem != null) {
       return problem;
     }
     for (Field field : outputFields) {
       if (field.rowOffset == lines.getOffset()) {
-        output.appendFields(values, field.start, field.end);
+        appendSpelling(field.spelling, output);
       } else {
-        appendField(field, field.directory == null ? null : field.directory.getSpelling(), output);
+        String spelling = field.directory == null ? null : field.directory.getSpelling();
+        checkDirectory(field, spelling);
+        appendSpelling(spelling, output);
       }
     }
     return null;
@@ -94,20 +93,21 @@ public final class JsonRowReader implements RowReader {
       field.rowOffset = lines.getOffset();
       parser.nextToken();
       if (field.isRead) {
-        field.start = values.getSizeBytes();
-        appendField(
-            field, converter.convertValue(parser, field.column, field.column.type()), values);
-        field.end = values.getSizeBytes();
+        field.spelling = converter.convertValue(parser, field.column, field.column.type());
+        checkDirectory(field, field.spelling);
       } else {
         parser.skipChildren();
       }
     }
   }
 
-  private void appendField(Field field, @Nullable String spelling, RowBuffer output) {
+  private void checkDirectory(Field field, @Nullable String spelling) {
     if (field.directory != null) {
       field.directory.checkValue(spelling, lines.getOffset());
     }
+  }
+
+  private static void appendSpelling(@Nullable String spelling, RowOutput output) {
     if (spelling == null) {
       output.appendNull();
     } else {
