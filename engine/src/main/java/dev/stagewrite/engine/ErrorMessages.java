@@ -7,7 +7,8 @@ public final class ErrorMessages {
   /** DuckDB quotes the statement that failed, which Stagewrite generated from the user's SQL. */
   private static final Pattern GENERATED_SQL_PATTERN =
       Pattern.compile(
-          "\\n+LINE \\d+: .*\\n *\\^+| when casting from source column (stagewrite_|_c)\\w+");
+          "\\n+LINE \\d+: .*\\n *\\^+| when casting from source column (stagewrite_|_c)\\w+"
+              + "| in expression (?=.*\\b(stagewrite_|_c[0-9])).*(?=\\. Use TRY)");
 
   /** The configuration is locked, so no setting can change. */
   private static final Pattern SETTING_ADVICE_PATTERN =

@@ -22,6 +22,7 @@ class SqlErrorsTest extends GuardedQueryTestBase {
           FROM t JOIN customers USING (id) => customers does not exist => query(
           SELECT st_distance(1, 2) AS distance => cannot load that extension => INSTALL
           SELECT 1 // id AS ratio FROM t => Use TRY(...) => SET
+          SELECT 1 // id AS ratio FROM t => Division by zero => _c0
           SELECT (SELECT id FROM t) AS single => More than one row => SET
           SELECT ('x' || id)::DECIMAL(9, 2) AS fee FROM t => Could not convert string => stagewrite_
           SELECT ('x' || id)::INTEGER AS number FROM t => Could not convert string => LINE
