@@ -378,6 +378,9 @@ class JdbcTest {
           .containsExactly("shop");
       assertThatThrownBy(() -> queryRows(analyst, "FROM secret.salaries"))
           .hasStackTraceContaining("may not read");
+      assertThatThrownBy(
+              () -> analyst.prepareStatement("FROM read_text('missing.txt') WHERE size = ?"))
+          .hasStackTraceContaining("may read only its inputs");
       assertThatThrownBy(() -> runUpdate(analyst, "DELETE FROM shop.one"))
           .hasStackTraceContaining("may not write");
     }

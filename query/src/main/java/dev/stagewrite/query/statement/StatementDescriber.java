@@ -17,10 +17,13 @@ import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputResolver;
 import dev.stagewrite.planner.statement.StatementBinder;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.Placeholders;
 import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.sql.statement.Statement;
 import dev.stagewrite.sql.statement.StatementParser;
+import dev.stagewrite.sql.syntax.Query;
+import dev.stagewrite.sql.syntax.SqlParser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +80,7 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
       String sql;
       if (plan instanceof StatementPlan.RunQuery query) {
         sql = createInputs(engine, query.request());
+        checkAccess(SqlParser.parseQuery(engine, sql));
       } else if (plan instanceof StatementPlan.RunJob job) {
         sql = createTables(engine, job.request());
       } else {
@@ -130,9 +134,23 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
                 engine, RowChange.TARGET_NAME, IcebergTypes.toColumns(found.metadata().schema())));
     String sql =
         createInputs(engine, StatementBinder.bindRequest(environment, engine, job, head).request());
-    return StatementParser.parseStatement(engine, sql) instanceof Statement.Insert insert
-        ? insert.formatSql(RowChange.TARGET_NAME, insert.query())
-        : sql;
+    Statement statement = StatementParser.parseStatement(engine, sql);
+    if (statement instanceof Statement.Insert insert) {
+      checkAccess(SqlParser.parseQuery(engine, insert.query()));
+      return insert.formatSql(RowChange.TARGET_NAME, insert.query());
+    }
+    checkAccess(
+        statement instanceof RowChange change
+            ? change.collectNodes()
+            : SqlParser.parseQuery(engine, sql));
+    return sql;
+  }
+
+  /** DuckDB opens a file while it binds, and this process has the fetched inputs of other users. */
+  private void checkAccess(Query tree) {
+    if (environment.getRights() != null) {
+      SelectStatement.checkSandbox(tree);
+    }
   }
 
   private String createInputs(Engine engine, QueryRequest resolved) {
