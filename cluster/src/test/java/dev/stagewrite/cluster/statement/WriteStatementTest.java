@@ -240,6 +240,17 @@ class WriteStatementTest extends StatementTestBase {
           .singleElement()
           .hasToString("1001: id_bucket: bucket[2](1)");
       assertThat(table.sortOrder().isSorted()).isTrue();
+      for (String namespace : List.of("billing", "absent")) {
+        assertThat(
+                formatRows(
+                    other
+                        .getStatements()
+                        .runScript(
+                            SqlSubmission.of(
+                                SqlRequest.of(namespace, "SHOW TABLES FROM lake." + namespace)),
+                            state -> {})))
+            .isEqualTo(namespace.equals("absent") ? "[]" : "[[lake.billing, t, TABLE]]");
+      }
     }
   }
 

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
@@ -43,6 +46,7 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
+import org.apache.iceberg.rest.responses.ListTablesResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +141,39 @@ public final class CatalogClient {
           } catch (NoSuchTableException | NoSuchNamespaceException e) {
             return Optional.empty();
           }
+        });
+  }
+
+  /**
+   * Returns the tables of {@code namespace}, which is a location without a table's name; none if it
+   * does not exist.
+   */
+  public List<Location> listTables(Location namespace) {
+    Namespace levels =
+        Namespace.of(namespace.getCatalogPath().stream().skip(1).toArray(String[]::new));
+    return sendRequest(
+        namespace,
+        target -> {
+          List<Location> tables = new ArrayList<>();
+          try {
+            for (String pageToken = ""; pageToken != null; ) {
+              ListTablesResponse page =
+                  target
+                      .client()
+                      .get(
+                          target.paths().tables(levels),
+                          Map.of("pageToken", pageToken),
+                          ListTablesResponse.class,
+                          Map.of(),
+                          ErrorHandlers.namespaceErrorHandler());
+              page.identifiers()
+                  .forEach(table -> tables.add(new Location(namespace.uri() + "/" + table.name())));
+              pageToken = page.nextPageToken();
+            }
+          } catch (NoSuchNamespaceException e) {
+            return List.of();
+          }
+          return tables;
         });
   }
 

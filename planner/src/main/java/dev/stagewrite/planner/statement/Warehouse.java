@@ -22,19 +22,29 @@ public record Warehouse(Environment environment) {
   /** Returns the location of the table {@code name}, which need not exist. */
   public Location locateTable(QualifiedName name) {
     if (isInCatalog(name)) {
-      name.parts().forEach(part -> checkPart(name, part));
-      return new Location("iceberg://" + String.join("/", name.parts()));
+      return locateInCatalog(name);
     }
     return locatePath(name, name.parts().subList(0, name.parts().size() - 1))
         .resolve(checkPart(name, name.getName()));
   }
 
+  /** Returns the location of the namespace {@code name}, if that is in a catalog. */
+  public static Optional<Location> findCatalogNamespace(QualifiedName name) {
+    return name.parts().size() > 1 && !name.parts().get(0).equals(DEFAULT_NAMESPACE)
+        ? Optional.of(locateInCatalog(name))
+        : Optional.empty();
+  }
+
+  private static Location locateInCatalog(QualifiedName name) {
+    name.parts().forEach(part -> checkPart(name, part));
+    return new Location("iceberg://" + String.join("/", name.parts()));
+  }
+
   /** Returns the prefix of the namespace {@code name} of the warehouse. */
   public Location locateNamespace(QualifiedName name) {
-    if (name.parts().size() > 1 && !name.parts().get(0).equals(DEFAULT_NAMESPACE)) {
+    if (findCatalogNamespace(name).isPresent()) {
       throw StagewriteException.ofInvalidInput(
-          "Namespace %s is in a catalog; use one of the catalog's engines to list or create it",
-          name);
+          "Namespace %s is in a catalog; use one of the catalog's engines to create it", name);
     }
     return locatePath(name, name.parts());
   }

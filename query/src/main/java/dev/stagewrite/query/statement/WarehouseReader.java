@@ -85,6 +85,21 @@ record WarehouseReader(Warehouse warehouse) {
   }
 
   private List<String> listNames(ObjectKind kind, QualifiedName namespace) {
+    Location catalogNamespace = Warehouse.findCatalogNamespace(namespace).orElse(null);
+    if (catalogNamespace != null) {
+      UserRights rights = warehouse.environment().getRights();
+      return kind != ObjectKind.TABLE || (rights != null && !rights.canSee(catalogNamespace))
+          ? List.of()
+          : warehouse
+              .environment()
+              .catalogs()
+              .getClient(catalogNamespace)
+              .listTables(catalogNamespace)
+              .stream()
+              .filter(this::isReadable)
+              .map(Location::getName)
+              .toList();
+    }
     Location prefix = warehouse.locateNamespace(namespace);
     return kind == ObjectKind.TABLE
         ? selectNames(
