@@ -192,6 +192,7 @@ class JobProfile(_Response):
     phase: Phase
     result: CommitResult | None = None
     failure: Failure | None = None
+    refresh: RefreshReport | None = None
     sql: str
     bottleneck: str
     submitted_at_millis: int

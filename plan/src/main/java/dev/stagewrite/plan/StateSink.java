@@ -14,9 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Rows for later refreshes: partial aggregates, or the keys that the job replaces. The stage's only
- * batch stores them with the job's plan as one Parquet file. They are a cache, so the stage may
- * have no batch.
+ * Partial aggregates for later refreshes. The stage's only batch stores them with the job's plan as
+ * one Parquet file. They are a cache, so the stage may have no batch.
  *
  * @param schemaJson the Iceberg schema of the file
  */

@@ -172,9 +172,9 @@ public final class QueryPlanner {
     Optional<TableHead> head = binding.head();
     if (bound.incremental() != null) {
       RefreshPlanner refresh =
-          new RefreshPlanner(Table.at(environment, bound.table()), bound, session);
+          new RefreshPlanner(Table.at(environment, bound.table()), head, bound, session);
       return refresh.defineJob(
-          defineJob(bound, head, session, locator, engine, Map.of(), refresh::planFullRun), head);
+          defineJob(bound, head, session, locator, engine, Map.of(), refresh::planFullRun));
     }
     return bound.mode().isRewrite()
         ? new CorrectionPlanner(

@@ -22,7 +22,6 @@ import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.adaptive.StageGraph;
 import dev.stagewrite.planner.correction.RowChangePlanner;
 import dev.stagewrite.planner.correction.RowSelector;
-import dev.stagewrite.planner.refresh.ChangedKeys;
 import dev.stagewrite.planner.refresh.FullRunException;
 import dev.stagewrite.planner.refresh.RangeFilter;
 import dev.stagewrite.planner.refresh.RefreshPlan;
@@ -85,13 +84,7 @@ final class RefreshJobs {
     RefreshSources sources =
         new RefreshSources(
             table.getEnvironment(), plan.derivedScans(), sideQueries, run.context().inputs());
-    PlannedGraph graph =
-        addStateStage(
-            planGraph(plan.addedRows(), sources),
-            sources,
-            plan.keys(),
-            ChangedKeys.createSchema(head.metadata().schema(), keyColumn),
-            "store the affected keys for tables that read this one");
+    PlannedGraph graph = planGraph(plan.addedRows(), sources);
     StageGraph stages = defineStages(graph, sources);
     ToIntFunction<SharedQuery> findStage =
         query -> findStage(stages.plan(), graph.stages().get(sources.getStageIndex(query)));
@@ -129,24 +122,18 @@ final class RefreshJobs {
             List.of(plan.state()),
             run.context().inputs());
     PlannedGraph graph = planGraph(plan.result(), sources);
-    return replaceStages(
-        full,
-        defineStages(
-            addStateStage(
-                graph,
-                sources,
-                plan.state(),
-                plan.schema(),
-                "store the partial aggregates for the next refresh"),
-            sources));
+    StageGraph stages =
+        defineStages(addStateStage(graph, sources, plan.state(), plan.schema()), sources);
+    // The last stage stores the state, unless its record finds that too large.
+    List<StageDefinition> definitions = new ArrayList<>(stages.stages());
+    StageDefinition writer = definitions.remove(definitions.size() - 1);
+    definitions.add(
+        StageDefinition.ofAdaptive(List.of(), 1, writer.dependencies(), /* isPublished= */ false));
+    return replaceStages(full, new StageGraph(stages.plan(), definitions));
   }
 
   private static PlannedGraph addStateStage(
-      PlannedGraph graph,
-      RefreshSources sources,
-      SharedQuery state,
-      Schema schema,
-      String description) {
+      PlannedGraph graph, RefreshSources sources, SharedQuery state, Schema schema) {
     int stateStage = sources.getStageIndex(state);
     long sizeBytes = graph.stages().get(stateStage).estimatedOutputBytes();
     List<String> columns = state.definition().listColumns();
@@ -155,7 +142,7 @@ final class RefreshJobs {
             IntStream.range(0, columns.size())
                 .mapToObj(index -> columns.get(index) + " AS " + schema.columns().get(index).name())
                 .collect(Collectors.joining(", ", "SELECT ", " FROM " + state.name())),
-            description,
+            "store the partial aggregates for the next refresh",
             List.of(new ExchangeSource(state.name(), stateStage, ReadMode.WHOLE)),
             new StateSink(SchemaParser.toJson(schema)),
             sizeBytes,
@@ -211,13 +198,7 @@ final class RefreshJobs {
             fullPlan.checks(),
             fullPlan.sizing(),
             new InputReport(graph.checkInputs(inputs).inputs(), fullPlan.report().warnings()));
-    StageGraph stages = StageGraph.of(plan, graph.batches(), /* isAdaptive= */ true);
-    // The last stage stores the state, unless its record finds that too large.
-    List<StageDefinition> definitions = new ArrayList<>(stages.stages());
-    StageDefinition writer = definitions.remove(definitions.size() - 1);
-    definitions.add(
-        StageDefinition.ofAdaptive(List.of(), 1, writer.dependencies(), /* isPublished= */ false));
-    return new StageGraph(stages.plan(), definitions);
+    return StageGraph.of(plan, graph.batches(), /* isAdaptive= */ true);
   }
 
   private static JobDefinition replaceStages(JobDefinition job, StageGraph graph) {

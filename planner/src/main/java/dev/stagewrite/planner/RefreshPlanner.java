@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.RefreshReport.Method;
+import dev.stagewrite.core.job.TableProperties;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
@@ -15,7 +17,7 @@ import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.Session;
 import dev.stagewrite.plan.StageKind;
 import dev.stagewrite.planner.correction.BaseVersion;
-import dev.stagewrite.planner.refresh.ChangedKeys;
+import dev.stagewrite.planner.refresh.ChangeSpread;
 import dev.stagewrite.planner.refresh.Clustering;
 import dev.stagewrite.planner.refresh.ColumnTypes;
 import dev.stagewrite.planner.refresh.FileChanges;
@@ -47,6 +49,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,8 @@ final class RefreshPlanner {
   private final Table table;
   private final QueryRequest request;
   private final Session session;
+  private final Optional<TableHead> head;
+  private final Supplier<RefreshBase> foundBase;
 
   /** The last pass of the planner over the full run. */
   private @Nullable GraphRequest fullRun;
@@ -69,8 +74,14 @@ final class RefreshPlanner {
   private @Nullable Relation relation;
   private boolean breaksTies;
 
-  /** Takes the request with its parameters, views and macros expanded. */
-  RefreshPlanner(Table table, QueryRequest request, Session session) {
+  /**
+   * Takes the request with its parameters, views and macros expanded, and starts to read the record
+   * of {@code head}.
+   */
+  RefreshPlanner(Table table, Optional<TableHead> head, QueryRequest request, Session session) {
+    this.head = head;
+    this.foundBase =
+        table.getEnvironment().parallelism().startTask(() -> RefreshBase.find(table, head));
     this.table = table;
     this.request = request;
     this.session = session;
@@ -127,12 +138,12 @@ final class RefreshPlanner {
     return request.parseTimeZone().normalized().equals(ZoneOffset.UTC);
   }
 
-  /** Returns the refresh of {@code head}, or else {@code full} with the reason. */
-  JobDefinition defineJob(JobDefinition full, Optional<TableHead> head) {
+  /** Returns the refresh, or else {@code full} with the reason. */
+  JobDefinition defineJob(JobDefinition full) {
     RefreshJobs jobs = new RefreshJobs(table, getFullRun(), full);
     RefreshRecord record = createRecord(full);
     try {
-      RefreshBase base = RefreshBase.find(table, head);
+      RefreshBase base = foundBase.get();
       base.checkContinuation(record, full.definition());
       if (full.readsTable()) {
         throw new FullRunException("The query reads its own table");
@@ -185,7 +196,6 @@ final class RefreshPlanner {
         snapshotIds,
         columnsRead,
         breaksTies,
-        null,
         null);
   }
 
@@ -239,13 +249,20 @@ final class RefreshPlanner {
     if (previous.breaksTies() != breaksTies) {
       throw new FullRunException("The base version broke the query's ties in another way");
     }
+    inputs.forEach(
+        (name, input) ->
+            input.changes().checkReadable(table.getEnvironment(), record.getInput(name)));
     PinnedInput rows = new BaseVersion(table, base.head()).getSource().pinInput(List.of());
+    Supplier<Map<String, Payload>> attachment =
+        table.getEnvironment().parallelism().startTask(record::toAttachment);
     RefreshPlan plan =
         choosePlan(
                 query,
                 mayHaveOtherConstants ? analyzePreviousQuery(getFullRun(), previous) : query,
                 inputs,
-                rows)
+                rows,
+                TableProperties.isMergeOnRead(
+                    base.head().metadata(), request.properties(), WriteMode.REFRESH))
             .orElse(null);
     if (plan == null) {
       return defineUnchanged(jobs, base, record, "No input has other rows");
@@ -257,12 +274,10 @@ final class RefreshPlanner {
           "A full run is cheaper: a refresh by column '%s' would cost about %s%% of it. %s"
               .formatted(keyColumn, Math.round(100 * plan.costFraction()), changes));
     }
-    inputs.forEach(
-        (name, input) ->
-            input.changes().checkReadable(table.getEnvironment(), record.getInput(name)));
+
     return RefreshJobs.addReport(
         jobs.defineRowChange(base.head(), plan, keyColumn),
-        record.withKeyColumn(keyColumn).toAttachment(),
+        attachment.get(),
         Method.INCREMENTAL,
         "The rows with an affected value of column '%s' are recomputed. %s"
             .formatted(keyColumn, changes));
@@ -286,14 +301,16 @@ final class RefreshPlanner {
       RefreshableQuery query,
       RefreshableQuery previousQuery,
       Map<String, RefreshInput> inputs,
-      PinnedInput rows) {
+      PinnedInput rows,
+      boolean writesVectors) {
     return new KeyChooser(
             table.getEnvironment(),
             getFullRun().context().factory(),
             query,
             previousQuery,
             inputs,
-            rows)
+            rows,
+            writesVectors)
         .choosePlan();
   }
 
@@ -363,7 +380,8 @@ final class RefreshPlanner {
               query,
               inputs,
               PinnedInput.ofIceberg(
-                  PinnedInput.TABLE_NAME, definition.parseSpec().schema(), List.of()))
+                  PinnedInput.TABLE_NAME, definition.parseSpec().schema(), List.of()),
+              /* writesVectors= */ false)
           .filter(plan -> plan.costFraction() <= MAXIMUM_COST_FRACTION)
           .isPresent();
     } catch (FullRunException e) {
@@ -378,21 +396,23 @@ final class RefreshPlanner {
     context
         .inputs()
         .forEach(
-            (name, input) ->
-                inputs.put(
-                    name,
-                    new RefreshInput(
-                        compareFiles.apply(input),
-                        input.estimate(),
-                        new Clustering(table.getEnvironment(), input.allFiles()),
-                        conditions ->
-                            input
-                                .source()
-                                .pinInput(
-                                    PredicateExtractor.extractFilters(
-                                        context.engine(),
-                                        conditions,
-                                        input.allFiles().columns())))));
+            (name, input) -> {
+              FileChanges changes = compareFiles.apply(input);
+              inputs.put(
+                  name,
+                  new RefreshInput(
+                      changes,
+                      input.estimate(),
+                      new Clustering(table.getEnvironment(), input.allFiles()),
+                      new ChangeSpread(
+                          table.getEnvironment(), context.engine(), input.allFiles(), changes),
+                      conditions ->
+                          input
+                              .source()
+                              .pinInput(
+                                  PredicateExtractor.extractFilters(
+                                      context.engine(), conditions, input.allFiles().columns()))));
+            });
     return inputs;
   }
 
@@ -403,12 +423,7 @@ final class RefreshPlanner {
     if (snapshotId == null || !(input.source() instanceof IcebergSource source)) {
       return FileChanges.of(oldFiles, files, List.of());
     }
-    FileChanges changes =
-        FileChanges.of(oldFiles, files, Compaction.listCompactions(source, snapshotId));
-    return changes.hasBothKinds()
-        ? changes.withKeys(
-            ChangedKeys.find(table.getEnvironment(), files.name(), source, snapshotId).orElse(null))
-        : changes;
+    return FileChanges.of(oldFiles, files, Compaction.listCompactions(source, snapshotId));
   }
 
   /** Binds the query with the parameters and the clock of the base version. */

@@ -24,7 +24,6 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.parquet.ParquetFooter;
-import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -482,7 +481,7 @@ class RefreshTest extends RefreshTestBase {
   }
 
   @Test
-  void chainSkipsTheRowsThatItsInputOnlyCopied() {
+  void chainFollowsSeveralRefreshesOfItsInput() {
     String sql = "SELECT total, count(DISTINCT shipment) AS shipment_count FROM result GROUP BY 1";
     QueryRequest consumer =
         createRefresh("consumer", sql, Map.of("result", List.of(TOTALS.table())));
@@ -498,8 +497,27 @@ class RefreshTest extends RefreshTestBase {
 
     Job job = runRequest(consumer.withIncremental(IncrementalMode.REQUIRED));
 
-    assertThat(QueryPlan.of(job).getInput("result (changed keys)").columns()).hasSize(1);
+    assertThat(getReport(job).method()).isEqualTo(INCREMENTAL);
     fixture.assertSameRows(job.getTable(), sql);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id % 1000 = 5, FULL", "id % 11995 = 5, INCREMENTAL"})
+  void scatteredKeysCauseAFullRunAndOneLateRowDoesNot(
+      String condition, RefreshReport.Method method) {
+    String wideDay = "SELECT range AS id, md5(range::VARCHAR) AS note FROM range(%s, %s)";
+    IntStream.range(0, 12)
+        .forEach(day -> appendRows("events", wideDay.formatted(1000 * day, 1000 * day + 1000)));
+    QueryRequest request =
+        createRefresh(
+            "SELECT id, count(DISTINCT note) AS note_count FROM events GROUP BY 1", "events");
+    runRequest(request);
+    appendRows("events", wideDay.formatted(0, 12_001) + " WHERE " + condition);
+
+    Job job = runRequest(request);
+
+    assertThat(getReport(job).method()).as(getReport(job).reason()).isEqualTo(method);
+    fixture.assertSameRows(job.getTable(), request.sql());
   }
 
   @Test

@@ -132,7 +132,7 @@ public final class ProfileCommand implements Callable<Integer> {
                 profile.key().jobId(),
                 profile.phase().name().toLowerCase(Locale.ROOT),
                 profile.failure() == null ? null : profile.failure().message(),
-                profile.result() == null ? null : profile.result().refresh(),
+                profile.refresh(),
                 profile.bottleneck(),
                 profile.durationMillis() / 1e3,
                 profile.planningMillis() / 1e3,

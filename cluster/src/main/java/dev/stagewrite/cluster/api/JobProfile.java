@@ -1,8 +1,10 @@
 package dev.stagewrite.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.Table;
 import java.util.Comparator;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The outcome and the measurements of a job's latest run. Its size does not grow with the batch
  * count.
  *
+ * @param refresh null unless the job is incremental, and has been planned
  * @param durationMillis from the submission until the outcome, or until now
  * @param planningMillis from the submission until the plan was stored
  * @param commitMillis from the last batch's report until the version was visible
@@ -25,6 +28,7 @@ public record JobProfile(
     JobProgress.Phase phase,
     @Nullable CommitResult result,
     @Nullable Failure failure,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RefreshReport refresh,
     String sql,
     long submittedAtMillis,
     long durationMillis,
@@ -81,6 +85,7 @@ public record JobProfile(
         progress.phase(),
         progress.result(),
         progress.failure(),
+        progress.result() == null ? null : progress.result().refresh(),
         sql,
         submittedAtMillis,
         durationMillis,
@@ -109,6 +114,24 @@ public record JobProfile(
         List.of());
   }
 
+  /** Returns a copy with the {@code report} of the job's plan. */
+  public JobProfile withRefresh(@Nullable RefreshReport report) {
+    return new JobProfile(
+        key,
+        phase,
+        result,
+        failure,
+        report,
+        sql,
+        submittedAtMillis,
+        durationMillis,
+        planningMillis,
+        commitMillis,
+        bottleneck,
+        stages,
+        timeline);
+  }
+
   /** Returns a copy with the outcome in {@code progress}. */
   public JobProfile withOutcome(JobProgress progress) {
     Failure next = progress.failure();
@@ -117,6 +140,7 @@ public record JobProfile(
         progress.phase(),
         progress.result(),
         next == null ? null : next.addCause(failure),
+        refresh,
         sql,
         submittedAtMillis,
         durationMillis,

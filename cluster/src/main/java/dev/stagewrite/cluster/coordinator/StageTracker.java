@@ -22,6 +22,7 @@ import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.maintenance.ExchangeReleaser;
@@ -378,14 +379,15 @@ final class StageTracker implements JobListener {
         context.scheduler().getStatistics(schedule, progress.stages());
     return () ->
         JobProfile.of(
-            progress,
-            truncateText(describeSql(job.getPlan().options()), PROFILE_SQL_LIMIT),
-            entry.submittedAtMillis(),
-            durationMillis,
-            planningMillis,
-            unmeasuredMillis,
-            statistics.stages().stream().map(this::completeStageProfile).toList(),
-            statistics.timeline());
+                progress,
+                truncateText(describeSql(job.getPlan().options()), PROFILE_SQL_LIMIT),
+                entry.submittedAtMillis(),
+                durationMillis,
+                planningMillis,
+                unmeasuredMillis,
+                statistics.stages().stream().map(this::completeStageProfile).toList(),
+                statistics.timeline())
+            .withRefresh(RefreshReport.findInPlan(job.getPlan()).orElse(null));
   }
 
   /** A delete or a compaction has only a condition. */

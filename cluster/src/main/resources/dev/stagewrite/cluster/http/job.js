@@ -122,7 +122,7 @@ function renderProfile(profile) {
   setText("summary", `Job ${profile.key.jobId} of ${profile.key.table}: ${formatPhase(profile.phase)}${version}, `
     + `${formatSeconds(profile.durationMillis)} from ${formatTime(profile.submittedAtMillis)} UTC.`);
   setText("failure", profile.failure?.message ?? "");
-  const refresh = profile.result?.refresh;
+  const refresh = profile.refresh;
   setText("refresh", refresh ? `Refresh: ${refresh.method.toLowerCase()}. ${refresh.reason}.` : "");
   setText("bottleneck", `${profile.bottleneck}.`);
   setText("sql", profile.sql || (profile.isSqlHidden ? "The read token does not show SQL." : "The job has no SQL."));

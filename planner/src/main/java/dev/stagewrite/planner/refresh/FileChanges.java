@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.input.FieldMapping;
 import dev.stagewrite.input.InputDelete;
@@ -22,9 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How the files of an input differ from those that the base version's job pinned. A file with other
@@ -32,14 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sizeBytes that of the current files
  * @param isIdentical whether the same files come in the same order
- * @param keys null unless all changed rows are known to have one of these keys
  */
 public record FileChanges(
-    long sizeBytes,
-    PinnedInput added,
-    PinnedInput removed,
-    boolean isIdentical,
-    @Nullable ChangedKeys keys) {
+    long sizeBytes, PinnedInput added, PinnedInput removed, boolean isIdentical) {
   /**
    * Compares two states of an input.
    *
@@ -52,17 +46,21 @@ public record FileChanges(
       throw new FullRunException(
           "The columns of input '" + current.name() + "' or their types have changed");
     }
-    Map<InputFile, Integer> counts = new LinkedHashMap<>(2 * current.files().size());
+    Map<InputFile, Integer> counts = new LinkedHashMap<>();
     List<PinnedInput> states = new ArrayList<>(List.of(previous));
     compactions.forEach(
         compaction -> states.addAll(List.of(compaction.before(), compaction.after())));
     states.add(current);
-    for (int index = 0; index < states.size(); index++) {
-      int sign = index % 2 == 0 ? -1 : 1;
-      states
-          .get(index)
-          .files()
-          .forEach(file -> counts.merge(removeOffsets(file), sign, Integer::sum));
+    for (int index = 0; index < states.size(); index += 2) {
+      List<InputFile> oldFiles = states.get(index).files();
+      List<InputFile> newFiles = states.get(index + 1).files();
+      int equalCount = countEqualFiles(oldFiles, newFiles);
+      oldFiles
+          .subList(equalCount, oldFiles.size())
+          .forEach(file -> counts.merge(removeOffsets(file), -1, Integer::sum));
+      newFiles
+          .subList(equalCount, newFiles.size())
+          .forEach(file -> counts.merge(removeOffsets(file), 1, Integer::sum));
     }
     List<InputFile> added = new ArrayList<>();
     List<InputFile> removed = new ArrayList<>();
@@ -75,29 +73,36 @@ public record FileChanges(
         deriveInput(current, "added", added, states),
         deriveInput(previous, "removed", removed, states),
         previous.files().size() == current.files().size()
-            && IntStream.range(0, current.files().size())
-                .allMatch(
-                    index ->
-                        removeOffsets(previous.files().get(index))
-                            .equals(removeOffsets(current.files().get(index)))),
-        null);
+            && countEqualFiles(previous.files(), current.files()) == current.files().size());
+  }
+
+  /** Returns the length of the common prefix, which after an append is every old file. */
+  private static int countEqualFiles(List<InputFile> first, List<InputFile> second) {
+    int count = 0;
+    while (count < Math.min(first.size(), second.size())
+        && removeOffsets(first.get(count)).equals(removeOffsets(second.get(count)))) {
+      count++;
+    }
+    return count;
   }
 
   /** Returns the changes of an input that has none. */
   public static FileChanges ofNone(PinnedInput current) {
     PinnedInput empty = current.withFiles(List.of());
-    return new FileChanges(current.sumSizeBytes(), empty, empty, true, null);
+    return new FileChanges(current.sumSizeBytes(), empty, empty, true);
   }
 
-  /** Returns changes that add one byte, for estimates. */
+  /** Returns changes that add one byte of the last file, for estimates. */
   public static FileChanges ofTinyAddition(PinnedInput current) {
     return new FileChanges(
         current.sumSizeBytes(),
         current.withFiles(
-            current.files().stream().limit(1).map(file -> file.withByteRange(0, 1)).toList()),
+            current.files().stream()
+                .skip(Math.max(0, current.files().size() - 1))
+                .map(file -> file.withByteRange(0, 1))
+                .toList()),
         current.withFiles(List.of()),
-        false,
-        null);
+        false);
   }
 
   /** A stored file has no offsets. */
@@ -140,15 +145,17 @@ public record FileChanges(
     if (oldFormat == null || format == null) {
       return;
     }
-    counts.forEach(
-        (file, count) -> {
-          String uri = file.location().uri();
-          if (count == 0
-              && !Objects.equals(oldFormat.dialects().get(uri), format.dialects().get(uri))) {
-            throw new FullRunException(
-                "The unchanged file " + uri + " is now read with other value formats");
-          }
-        });
+    current
+        .files()
+        .forEach(
+            file -> {
+              String uri = file.location().uri();
+              if (counts.getOrDefault(removeOffsets(file), 0) == 0
+                  && !Objects.equals(oldFormat.dialects().get(uri), format.dialects().get(uri))) {
+                throw new FullRunException(
+                    "The unchanged file " + uri + " is now read with other value formats");
+              }
+            });
   }
 
   private static PinnedInput deriveInput(
@@ -175,11 +182,6 @@ public record FileChanges(
     return !added.files().isEmpty() || !removed.files().isEmpty();
   }
 
-  /** Returns a copy with other {@code keys}. */
-  public FileChanges withKeys(@Nullable ChangedKeys otherKeys) {
-    return new FileChanges(sizeBytes, added, removed, isIdentical, otherKeys);
-  }
-
   /** Returns whether files were both added and removed, so that rows may have been copied. */
   public boolean hasBothKinds() {
     return !added.files().isEmpty() && !removed.files().isEmpty();
@@ -191,8 +193,15 @@ public record FileChanges(
    * @param current has the files that need no test
    */
   public void checkReadable(Environment environment, PinnedInput current) {
+    Set<Location> changedLocations =
+        Stream.concat(removed.files().stream(), added.files().stream())
+            .map(InputFile::location)
+            .collect(Collectors.toSet());
     Set<InputFile> currentFiles =
-        current.files().stream().map(FileChanges::removeOffsets).collect(Collectors.toSet());
+        current.files().stream()
+            .filter(file -> changedLocations.contains(file.location()))
+            .map(FileChanges::removeOffsets)
+            .collect(Collectors.toSet());
     List<InputFile> files =
         Stream.concat(removed.files().stream(), added.files().stream())
             .filter(file -> !currentFiles.contains(file))

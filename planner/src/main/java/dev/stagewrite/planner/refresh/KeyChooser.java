@@ -23,6 +23,7 @@ public final class KeyChooser {
   private final MovedFilters movedFilters;
   private final Supplier<RefreshScans> scansFactory;
   private final PinnedInput base;
+  private final boolean writesVectors;
   private final Clustering baseClustering;
 
   /**
@@ -35,7 +36,9 @@ public final class KeyChooser {
       RefreshableQuery query,
       RefreshableQuery previousQuery,
       Map<String, RefreshInput> inputs,
-      PinnedInput base) {
+      PinnedInput base,
+      boolean writesVectors) {
+    this.writesVectors = writesVectors;
     this.query = query;
     this.movedFilters = new MovedFilters(factory, query.getRelation(), previousQuery.getRelation());
     this.base = base;
@@ -91,7 +94,8 @@ public final class KeyChooser {
         tableBytes == 0
             ? 0
             : RefreshScans.combineFractions(
-                keys.fraction(), baseClustering.estimateOverlap(tableColumn.name()));
+                keys.fraction(), baseClustering.estimateOverlap(tableColumn));
+    // With deletion vectors, only the key column of the table is read.
     return new RefreshPlan(
         keyIndex,
         keys.keys(),
@@ -100,7 +104,10 @@ public final class KeyChooser {
         KeySet.hasBounds(keys.type())
             ? new RangeFilter(keys, tableColumn, KeyTerm.ofColumn(column))
             : null,
-        (scans.estimateCost(addedRows.operator()) + rewrittenFraction * (double) tableBytes)
+        (scans.estimateCost(addedRows.operator())
+                + rewrittenFraction
+                    * (double) tableBytes
+                    / (writesVectors ? base.columns().size() : 1))
             / (scans.estimateCost(root) + (double) tableBytes + 1));
   }
 }

@@ -56,9 +56,7 @@ public record KeySet(
     String table = factory.createName("table");
     Operator ranges =
         new OpaqueQuery(
-            Expression.of(
-                formatMerge(
-                    "SELECT c0, c0 FROM " + table, "lag(_upper) OVER (ORDER BY _lower)", type)),
+            Expression.of(formatRanges(table, type)),
             Map.of(table, Operators.toRelation(SharedReference.of(keys))),
             List.of(factory.createColumn(), factory.createColumn()),
             /* isRowLocal= */ true);
@@ -84,6 +82,11 @@ public record KeySet(
           true;
       default -> false;
     };
+  }
+
+  /** Returns a query of the ranges that contain the distinct values {@code c0} of {@code table}. */
+  static String formatRanges(String table, SqlType type) {
+    return formatMerge("SELECT c0, c0 FROM " + table, "lag(_upper) OVER (ORDER BY _lower)", type);
   }
 
   private static String formatMerge(String limitsSql, String previousSql, SqlType type) {

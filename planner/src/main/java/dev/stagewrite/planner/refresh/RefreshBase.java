@@ -47,7 +47,7 @@ public record RefreshBase(TableHead head, Job job, RefreshRecord record) {
   }
 
   /** Finds the job that wrote {@code snapshot}. */
-  static RefreshBase find(Table table, TableHead head, Snapshot snapshot) {
+  private static RefreshBase find(Table table, TableHead head, Snapshot snapshot) {
     long version = snapshot.sequenceNumber();
     Optional<RefreshBase> found;
     try {

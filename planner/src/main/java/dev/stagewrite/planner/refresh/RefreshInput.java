@@ -16,4 +16,5 @@ public record RefreshInput(
     FileChanges changes,
     Estimate estimate,
     Clustering clustering,
+    ChangeSpread spread,
     Function<List<SqlExpression>, PinnedInput> pinFilteredFiles) {}

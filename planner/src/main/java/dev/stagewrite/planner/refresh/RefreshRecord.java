@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param columnsRead the columns that a full run reads of each input
  * @param breaksTies whether ties were broken by all columns
  * @param chunks null unless the job stores partial aggregates
- * @param keyColumn null unless the job replaces the rows with some values of this column, and
- *     stores those
  */
 public record RefreshRecord(
     String release,
@@ -46,8 +44,7 @@ public record RefreshRecord(
     Map<String, Long> snapshotIds,
     Map<String, Set<String>> columnsRead,
     boolean breaksTies,
-    @Nullable Chunks chunks,
-    @Nullable String keyColumn) {
+    @Nullable Chunks chunks) {
   private static final String ATTACHMENT_NAME = "refresh";
   private static final RecordFormat<RefreshRecord> FORMAT =
       RecordFormat.of(ATTACHMENT_NAME, RefreshRecord.class);
@@ -101,23 +98,6 @@ public record RefreshRecord(
         snapshotIds,
         columnsRead,
         otherBreaksTies,
-        otherChunks,
-        keyColumn);
-  }
-
-  /** Returns a copy with another {@code keyColumn}. */
-  public RefreshRecord withKeyColumn(String name) {
-    return new RefreshRecord(
-        release,
-        options,
-        sql,
-        session,
-        schemaJson,
-        inputs,
-        snapshotIds,
-        columnsRead,
-        breaksTies,
-        chunks,
-        name);
+        otherChunks);
   }
 }

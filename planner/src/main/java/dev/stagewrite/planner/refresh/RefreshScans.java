@@ -6,6 +6,7 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.planner.estimate.Estimate;
 import dev.stagewrite.planner.estimate.Estimator;
+import dev.stagewrite.sql.relation.ColumnPruner;
 import dev.stagewrite.sql.relation.ExpressionFactory;
 import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Operator;
@@ -36,11 +37,14 @@ final class RefreshScans {
   /** Skipping a smaller share of a full run's bytes is not worth two more stages. */
   private static final double NEGLIGIBLE_FRACTION = 0.02;
 
+  /** The row groups of a column that orders its input overlap at most this often. */
+  private static final double ORDERED_OVERLAP = 0.25;
+
   final ExpressionFactory factory;
   final ColumnTypes types;
   final boolean isUtc;
   private final Map<String, RefreshInput> inputs;
-  private final Map<String, KeySet> changedKeySets = new HashMap<>();
+
   private final Map<String, DerivedScan> derivedScans = new LinkedHashMap<>();
 
   /** The share of its input that the filters of a scan of the query keep, by the scan's columns. */
@@ -146,44 +150,9 @@ final class RefreshScans {
   Optional<Operator> scanFiles(Operator pipeline, PinnedInput files) {
     Scan scan = Operators.getScan(pipeline);
     double fraction = (double) files.sumSizeBytes() / getSizeBytes(getInput(scan));
-    if (files.files().isEmpty()) {
-      return Optional.empty();
-    }
-    ChangedKeys changedKeys = getChanges(scan).keys();
-    if (changedKeys == null) {
-      return Optional.of(
-          addScan(pipeline, new DerivedScan(scan.sourceName(), files, null, fraction)));
-    }
-    KeySet keys =
-        changedKeySets.computeIfAbsent(
-            scan.sourceName(), name -> readChangedKeys(name, changedKeys));
-    String value = createColumnLike(keys.column());
-    Map<String, String> sourceColumns = new LinkedHashMap<>(scan.sourceColumns());
-    sourceColumns.put(value, changedKeys.column());
-    RangeFilter filter =
-        KeySet.hasBounds(keys.type())
-            ? new RangeFilter(
-                keys, new Column(changedKeys.column(), keys.type()), KeyTerm.ofColumn(value))
-            : null;
-    Operator rows =
-        addScan(
-            new Scan(scan.sourceName(), sourceColumns),
-            new DerivedScan(scan.sourceName(), files, filter, fraction));
-    Operator changedRows =
-        Project.keepColumns(
-            keys.joinRows(rows, value, createColumnLike(value)), scan.listColumns());
-    return Optional.of(Operators.mapScans(pipeline, unused -> changedRows));
-  }
-
-  private KeySet readChangedKeys(String inputName, ChangedKeys changedKeys) {
-    Column stored = changedKeys.files().columns().get(0);
-    String column = factory.createColumn();
-    types.addType(column, stored.type());
-    return createKeySet(
-        addScan(
-            new Scan(inputName, Map.of(column, stored.name())),
-            new DerivedScan(inputName, changedKeys.files(), null, 0)),
-        column);
+    return files.files().isEmpty()
+        ? Optional.empty()
+        : Optional.of(addScan(pipeline, new DerivedScan(scan.sourceName(), files, null, fraction)));
   }
 
   /**
@@ -203,7 +172,7 @@ final class RefreshScans {
     double fraction =
         combineFractions(
             keys.fraction() + (term.daysBefore() + term.daysAfter()) / HISTORY_DAYS,
-            input.clustering().estimateOverlap(scanned.name()));
+            input.clustering().estimateOverlap(scanned));
     return addScan(
         pipeline,
         new DerivedScan(
@@ -226,8 +195,10 @@ final class RefreshScans {
 
   KeySet createKeySet(Operator rows, String column) {
     Map<String, Double> fractions = new HashMap<>();
-    for (Scan scan : listScans(rows)) {
+    double spread = 0;
+    for (Scan scan : listScans(ColumnPruner.pruneColumns(rows, List.of(column)))) {
       DerivedScan derived = describeScan(scan);
+      spread = Math.max(spread, measureSpread(scan));
       fractions.merge(derived.inputName(), Math.min(1, derived.fraction()), Math::max);
     }
     double readBytes = 0;
@@ -237,7 +208,24 @@ final class RefreshScans {
       readBytes += entry.getValue() * sizeBytes;
       totalBytes += sizeBytes;
     }
-    return KeySet.of(factory, rows, column, types.getType(column), readBytes / totalBytes);
+    return KeySet.of(
+        factory, rows, column, types.getType(column), Math.max(spread, readBytes / totalBytes));
+  }
+
+  /** Returns the share of its input over which the keys from {@code scan} are scattered. */
+  private double measureSpread(Scan scan) {
+    DerivedScan derived = describeScan(scan);
+    if (derived.files() == null) {
+      return 0;
+    }
+    RefreshInput input = getInput(scan);
+    return derived.files().columns().stream()
+        .filter(column -> scan.sourceColumns().containsValue(column.name()))
+        .filter(column -> KeySet.hasBounds(column.type()))
+        .filter(column -> input.clustering().estimateOverlap(column) <= ORDERED_OVERLAP)
+        .mapToDouble(input.spread()::measureFraction)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether {@code operator} reads so little that restricting it gains nothing. */
@@ -266,9 +254,7 @@ final class RefreshScans {
           derived.fraction()
               * getSizeBytes(input)
               * columnFraction
-              * (derived.files() != null
-                      && input.changes().hasBothKinds()
-                      && input.changes().keys() == null
+              * (derived.files() != null && input.changes().hasBothKinds()
                   ? CANCELLATION_COST_FACTOR
                   : 1);
     }

@@ -34,7 +34,7 @@ public record Compaction(PinnedInput before, PinnedInput after) {
   }
 
   /** Returns whether Stagewrite's {@code compact} wrote {@code snapshot}. */
-  public static boolean isOwnCompaction(Snapshot snapshot) {
+  private static boolean isOwnCompaction(Snapshot snapshot) {
     return DataOperations.REPLACE.equals(snapshot.operation())
         && snapshot.summary() != null
         && snapshot.summary().containsKey(TableHead.JOB_ID_PROPERTY);

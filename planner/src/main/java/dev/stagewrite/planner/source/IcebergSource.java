@@ -208,10 +208,6 @@ public final class IcebergSource implements InputSource {
     return metadata;
   }
 
-  public Location getLocation() {
-    return location;
-  }
-
   /**
    * Returns the snapshots after {@code previousId} up to this one, oldest first; none unless the
    * retained snapshots show that it is an ancestor.
