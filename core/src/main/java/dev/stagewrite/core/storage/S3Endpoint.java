@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.TlsContexts;
 import java.net.URI;
 import java.time.Clock;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +27,13 @@ import org.apache.hc.core5.util.Timeout;
 
 /** One address of a bucket, with its connections, clock offset, load and placement hint. */
 final class S3Endpoint {
+  static final String REPAIRING_HEADER = "x-stagewrite-repairing";
+
   private static final int MAXIMUM_CONNECTION_COUNT = 4096;
+
+  /** For this long, a response tells whether its node is repairing. */
+  private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   final URI bucketUri;
   final HttpHost host;
   final S3Signer signer;
@@ -37,6 +44,8 @@ final class S3Endpoint {
   private final AtomicLong latencyNanos = new AtomicLong();
   private volatile long answeredAtNanos = System.nanoTime();
   private volatile PlacementHint placement = PlacementHint.ABSENT;
+  private volatile long reportedAtNanos = System.nanoTime() - REPORT_LIFETIME_NANOS;
+  private volatile boolean wasRepairing;
 
   S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
     signer = new S3Signer(settings, clock);
@@ -95,7 +104,18 @@ final class S3Endpoint {
     return placement;
   }
 
+  boolean hasRecentReport() {
+    return System.nanoTime() - reportedAtNanos < REPORT_LIFETIME_NANOS;
+  }
+
+  /** Returns whether the node has just said that it copies bodies from its peers. */
+  boolean isRepairing() {
+    return wasRepairing && hasRecentReport();
+  }
+
   void recordPlacement(HttpResponse response) {
+    wasRepairing = response.containsHeader(REPAIRING_HEADER);
+    reportedAtNanos = System.nanoTime();
     Header header = response.getFirstHeader(PlacementHint.HEADER_NAME);
     if (header != null && !placement.header().equals(header.getValue())) {
       placement = PlacementHint.parseHeader(header.getValue());

@@ -47,6 +47,15 @@ final class S3Transport implements AutoCloseable {
   /** This many refused certificates mean that the client trusts the wrong authority. */
   private static final int UNTRUSTED_ENDPOINT_LIMIT = 8;
 
+  /** A HEAD request costs little beside an upload of this size. */
+  private static final long MINIMUM_PREFLIGHT_BYTES = 16 << 20;
+
+  /** The last of three replicas needs no preflight request. */
+  private static final int MAXIMUM_PREFLIGHT_COUNT = 2;
+
+  /** Ranks a repairing node after every equal one, however many requests those have. */
+  private static final int REPAIRING_REQUEST_COUNT = 1 << 20;
+
   /** What the earlier attempts of one call have found. */
   private static final class Attempts {
     final Set<S3Endpoint> untrustedEndpoints = new HashSet<>();
@@ -77,7 +86,7 @@ final class S3Transport implements AutoCloseable {
     return retryPolicy.retryOn(
         ErrorCode.STORE_UNAVAILABLE,
         () -> {
-          S3Endpoint endpoint = chooseEndpoint(endpoints, call);
+          S3Endpoint endpoint = chooseCheckedEndpoint(endpoints, call);
           long startNanos = System.nanoTime();
           try {
             return sendAttempt(endpoint, call, reader, attempts);
@@ -110,6 +119,39 @@ final class S3Transport implements AutoCloseable {
         .orElse(PlacementHint.ABSENT);
   }
 
+  /**
+   * The node that receives an upload forwards it to the other replicas, so it is the one replica
+   * that the upload cannot leave behind. A large upload therefore first asks whether that node is
+   * repairing (journal/slow-store-nodes.md).
+   */
+  private S3Endpoint chooseCheckedEndpoint(List<S3Endpoint> endpoints, S3Call call) {
+    S3Endpoint endpoint = chooseEndpoint(endpoints, call);
+    if (endpoints.size() == 1
+        || !isReplicatedUpload(call)
+        || call.writtenBytes < MINIMUM_PREFLIGHT_BYTES) {
+      return endpoint;
+    }
+    for (int count = 0; count < MAXIMUM_PREFLIGHT_COUNT && !endpoint.hasRecentReport(); count++) {
+      try {
+        sendProbe(endpoint, call.location);
+        if (!endpoint.isRepairing()) {
+          break;
+        }
+      } catch (StagewriteException e) {
+        // The upload itself reports what fails at every endpoint.
+        endpoint.recordFailure();
+      }
+      endpoint = chooseEndpoint(endpoints, call);
+    }
+    return endpoint;
+  }
+
+  private static boolean isReplicatedUpload(S3Call call) {
+    return call.method.equals("PUT")
+        && call.writtenBytes > BUFFER_BYTES
+        && !call.key.endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
+  }
+
   private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, S3Call call) {
     if (endpoints.size() == 1) {
       return endpoints.get(0);
@@ -130,7 +172,10 @@ final class S3Transport implements AutoCloseable {
           new Candidate(
               role == Role.LEADER && mayTransferBody ? Role.REPLICA : role,
               endpoint.getLatencyNanos(),
-              endpoint.activeRequestCount.get()));
+              endpoint.activeRequestCount.get()
+                  + (endpoint.isRepairing() && isReplicatedUpload(call)
+                      ? REPAIRING_REQUEST_COUNT
+                      : 0)));
     }
     return endpoints.get(
         selector.selectEndpoint(
@@ -139,18 +184,19 @@ final class S3Transport implements AutoCloseable {
 
   private void startProbe(S3Endpoint endpoint, Location location) {
     if (!location.getKey().isEmpty()) {
-      endpoint.startProbe(
-          () -> {
-            // No caller waits for a probe, so it has the doubled timeout.
-            Attempts attempts = new Attempts();
-            attempts.timeoutCount = 2;
-            sendAttempt(
-                endpoint,
-                S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
-                (response, body) -> true,
-                attempts);
-          });
+      endpoint.startProbe(() -> sendProbe(endpoint, location));
     }
+  }
+
+  private void sendProbe(S3Endpoint endpoint, Location location) {
+    // A failure makes all requests avoid the endpoint, so a probe has the doubled timeout.
+    Attempts attempts = new Attempts();
+    attempts.timeoutCount = 2;
+    sendAttempt(
+        endpoint,
+        S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
+        (response, body) -> true,
+        attempts);
   }
 
   private <T> Optional<T> sendAttempt(

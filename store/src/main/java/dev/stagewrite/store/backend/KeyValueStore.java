@@ -103,8 +103,13 @@ public interface KeyValueStore extends AutoCloseable {
    */
   record GroupHealth(int groupIndex, String role, long backlogEntryCount) {}
 
-  /** The groups of which this node holds a replica, and those that it currently leads. */
-  record Placement(int groupCount, List<Integer> heldGroups, List<Integer> ledGroups) {}
+  /**
+   * The groups of which this node holds a replica, and those that it currently leads.
+   *
+   * @param isRepairing whether the node is copying bodies that it missed
+   */
+  record Placement(
+      int groupCount, List<Integer> heldGroups, List<Integer> ledGroups, boolean isRepairing) {}
 
   /** Returns this node's share of the keys at once. */
   Placement getPlacement();

@@ -22,4 +22,5 @@ public record BodyEnvironment(
     WriteQueue writeQueue,
     UploadLimiter uploadLimiter,
     SegmentLimiter segmentLimiter,
-    Semaphore directReadPermits) {}
+    Semaphore directReadPermits,
+    RepairActivity repairActivity) {}

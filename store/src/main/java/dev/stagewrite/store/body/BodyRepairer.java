@@ -199,6 +199,7 @@ final class BodyRepairer {
         remainder = remainder.skipSegment();
         next = remainder.length() > 0 ? startRead(remainder) : null;
         checksums.addData(ByteBuffers.viewBytes(content.get()));
+        environment.repairActivity().recordCopy();
         file.writeBytes(ByteBuffers.viewBytes(content.get()));
       }
       file.writeBytes(checksums.finishTrailer());

@@ -10,6 +10,7 @@ import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
+import dev.stagewrite.store.body.RepairActivity;
 import dev.stagewrite.store.body.SegmentLimiter;
 import dev.stagewrite.store.body.WriteQueue;
 import dev.stagewrite.store.chunk.EventLoops;
@@ -72,6 +73,7 @@ public final class ReplicatedStore implements KeyValueStore {
   private final DataDirectory directory;
   private final Vertx vertx;
   private final WriteQueue writeQueue = new WriteQueue(WRITE_THREAD_COUNT);
+  private final RepairActivity repairActivity = new RepairActivity();
   private final Vertx raftVertx = EventLoops.createVertx(1);
   private final Map<Integer, LocalGroup> localGroups = new ConcurrentHashMap<>();
   private final List<GroupClient> groupClients = new ArrayList<>();
@@ -150,7 +152,8 @@ public final class ReplicatedStore implements KeyValueStore {
             writeQueue,
             UploadLimiter.createPeerLimiter(),
             new SegmentLimiter(),
-            new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DIRECT_READ)));
+            new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DIRECT_READ)),
+            repairActivity);
     // A client for each event loop keeps its connections on that event loop.
     List<PeerClient> clients =
         contexts.stream()
@@ -215,7 +218,8 @@ public final class ReplicatedStore implements KeyValueStore {
             .filter(group -> group.role().equals("LEADER"))
             .map(GroupHealth::groupIndex)
             .sorted()
-            .toList());
+            .toList(),
+        repairActivity.isRepairing());
   }
 
   @Override

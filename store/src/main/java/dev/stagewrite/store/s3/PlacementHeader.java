@@ -13,11 +13,13 @@ import java.util.stream.Collectors;
  */
 final class PlacementHeader {
   private static final CharSequence NAME = HttpHeaders.createOptimized("x-stagewrite-placement");
+  private static final String REPAIRING_NAME = "x-stagewrite-repairing";
   private static final long CACHE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final KeyValueStore store;
   private long expiresAtNanos = System.nanoTime();
   private CharSequence value = "";
+  private boolean isRepairing;
 
   PlacementHeader(KeyValueStore store) {
     this.store = store;
@@ -28,6 +30,7 @@ final class PlacementHeader {
     if (nowNanos - expiresAtNanos >= 0) {
       expiresAtNanos = nowNanos + CACHE_NANOS;
       KeyValueStore.Placement placement = store.getPlacement();
+      isRepairing = placement.isRepairing();
       value =
           HttpHeaders.createOptimized(
               "v1 groups="
@@ -38,6 +41,9 @@ final class PlacementHeader {
                   + formatGroups(placement.ledGroups()));
     }
     response.putHeader(NAME, value);
+    if (isRepairing) {
+      response.putHeader(REPAIRING_NAME, "1");
+    }
   }
 
   private static String formatGroups(List<Integer> groups) {

@@ -153,6 +153,19 @@ class BodyMaintenanceTest {
   }
 
   @Test
+  void nodeReportsThatItCopiesBodies() throws IOException {
+    cluster.startAll();
+    Path copy = putReplicatedValue().get(2);
+    Files.delete(copy);
+    assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
+    waitUntil("the copy is intact", () -> isIntact(copy));
+    assertThat(
+            cluster.<Boolean>runCall(
+                2, store -> Future.succeededFuture(store.getPlacement().isRepairing())))
+        .isTrue();
+  }
+
+  @Test
   void scrubRepairsCopyThatNobodyReads() throws IOException {
     cluster.settings = createSettings(Duration.ofMillis(100), TestCluster.SETTINGS.reservedBytes());
     cluster.startAll();

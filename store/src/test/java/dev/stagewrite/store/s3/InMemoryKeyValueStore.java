@@ -52,7 +52,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
 
   @Override
   public Placement getPlacement() {
-    return new Placement(1, List.of(0), List.of(0));
+    return new Placement(1, List.of(0), List.of(0), false);
   }
 
   @Override
