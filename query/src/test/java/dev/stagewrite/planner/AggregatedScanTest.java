@@ -101,6 +101,7 @@ class AggregatedScanTest {
         "SELECT tiny, count(*) AS n FROM e WHERE small IN (SELECT small FROM d WHERE region = 1) GROUP BY ALL",
         "SELECT count(*) AS n, sum(price) AS s, avg(price) AS a, count_if(flag)::BIGINT AS c FROM e WHERE quantity * small = 9973",
         "SELECT avg(rate::DECIMAL(5, 2)) AS a, avg(price::DECIMAL(38, 4)) AS b, avg(small) AS c FROM e",
+        "SELECT approx_count_distinct(quantity) AS n, max(day + 3) AS d, sum(moment::DATE - day)::BIGINT AS s FROM e",
         "SELECT count(DISTINCT tiny) AS n FROM e"
       })
   void aggregatesInScan(String sql) {
@@ -123,6 +124,21 @@ class AggregatedScanTest {
       })
   void leavesOtherAggregatesToDuckDb(String sql) {
     assertThat(runQuery(sql)).doesNotContain(ScanReader.AGGREGATED);
+  }
+
+  @Test
+  void computesManyCountersInOneGroup() {
+    String counters =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    (index % 2 == 0
+                            ? "count(*) FILTER (quantity > %d) AS n%1$d"
+                            : "sum(CASE WHEN price < %d THEN 2 ELSE 0 END)::BIGINT AS n%1$d")
+                        .formatted(index))
+            .collect(Collectors.joining(", "));
+
+    assertThat(runQuery("SELECT " + counters + " FROM e")).contains(ScanReader.AGGREGATED);
   }
 
   @Test
@@ -294,7 +310,9 @@ class AggregatedScanTest {
               "rate",
               "3",
               "-0.5",
-              "coalesce(small, tiny)")
+              "coalesce(small, tiny)",
+              "(local_time::DATE - day)",
+              "CASE WHEN flag THEN 1.5 ELSE 0 END")
           : "(%s %s %s)".formatted(createNumber(depth - 1), choose("+", "-", "*"), createNumber(0));
     }
 
@@ -315,7 +333,7 @@ class AggregatedScanTest {
             case 2 ->
                 choose(
                     "day" + comparison + "DATE '1970-01-01'",
-                    "moment::DATE" + comparison + "day",
+                    "moment::DATE" + comparison + choose("day", "day - step"),
                     "local_time - INTERVAL 30 HOUR"
                         + comparison
                         + "TIMESTAMP '2027-01-30 12:00:00'");

@@ -88,6 +88,8 @@ final class Accumulator {
       } else {
         addWords(vector.getValues(), slots, states, count);
       }
+    } else if (function != Function.COUNT && hasOneSlot && !vector.mayHaveNulls()) {
+      states[slots[0]] = findMaximum(vector.getValues(), inversionMask, states[slots[0]], count);
     } else if (function != Function.COUNT) {
       updateMaxima(vector.getValues(), vector.getNulls(), inversionMask, slots, states, count);
     }
@@ -112,6 +114,14 @@ final class Accumulator {
     for (int index = 0; index < count; index++) {
       sums[slots[index]] += words[index] & (nulls[index] - 1);
     }
+  }
+
+  private static long findMaximum(long[] words, long mask, long initialMaximum, int count) {
+    long maximum = initialMaximum;
+    for (int index = 0; index < count; index++) {
+      maximum = Math.max(maximum, words[index] ^ mask);
+    }
+    return maximum;
   }
 
   private static void updateMaxima(

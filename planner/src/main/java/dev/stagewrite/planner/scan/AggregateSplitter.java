@@ -62,6 +62,20 @@ final class AggregateSplitter {
   }
 
   private Optional<Expression> splitCall(AggregateCall call) {
+    return countByCondition(call).or(() -> splitFilteredCall(call));
+  }
+
+  /** A query may have many such counters, and as keys each would double the groups. */
+  private Optional<Expression> countByCondition(AggregateCall call) {
+    return Optional.ofNullable(call.filter())
+        .filter(condition -> call.name().equals("count_star") && !call.exportsState())
+        .flatMap(condition -> condition.findTree(SqlExpression.class))
+        .flatMap(translator::findTerm)
+        .filter(term -> term.type().equals(SqlType.BOOLEAN))
+        .map(term -> sumCounts(columns.addMeasure(Function.SUM, term, SqlType.BIGINT), null));
+  }
+
+  private Optional<Expression> splitFilteredCall(AggregateCall call) {
     Expression filter =
         call.filter() == null ? null : columns.replaceTerms(call.filter(), translator);
     if (!call.orderTerms().isEmpty()) {
@@ -72,7 +86,13 @@ final class AggregateSplitter {
       return Optional.empty();
     }
     Optional<SqlExpression> argument = call.arguments().get(0).findTree(SqlExpression.class);
-    if (call.exportsState()) {
+    if (call.name().equals("approx_count_distinct")) {
+      Expression value = columns.replaceTerms(call.arguments().get(0), translator);
+      return Optional.of(
+          addCall(
+              new AggregateCall(
+                  call.name(), List.of(value), false, List.of(), filter, call.exportsState())));
+    } else if (call.exportsState()) {
       return argument
           .flatMap(translator::findIntegerTerm)
           .filter(term -> !call.isDistinct())
@@ -129,7 +149,7 @@ final class AggregateSplitter {
 
   /** Returns the sum of {@code node} in one group. A CASE takes one branch for all of its rows. */
   private Optional<SqlExpression> findPartialSum(SqlExpression node) {
-    if (node instanceof Case choice) {
+    if (node instanceof Case choice && translator.findTerm(node).isEmpty()) {
       List<Case.When> branches = new ArrayList<>();
       for (Case.When branch : choice.branches()) {
         findPartialSum(branch.result())

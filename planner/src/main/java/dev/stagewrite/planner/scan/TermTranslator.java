@@ -13,6 +13,7 @@ import dev.stagewrite.sql.syntax.ComparisonType;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Between;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
+import dev.stagewrite.sql.syntax.SqlExpression.Case;
 import dev.stagewrite.sql.syntax.SqlExpression.Cast;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
@@ -21,6 +22,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -85,6 +87,8 @@ final class TermTranslator {
           TermTranslator::combineWithAnd);
     } else if (node instanceof Operation operation) {
       return translateOperation(operation);
+    } else if (node instanceof Case choice) {
+      return translateCounter(choice);
     }
     // A decimal's precision is known only from the cast around its operator.
     return node instanceof Call call
@@ -119,6 +123,34 @@ final class TermTranslator {
               TermTranslator::combineWithOr);
       default -> Optional.empty();
     };
+  }
+
+  /** Accepts {@code CASE WHEN condition THEN constant ELSE 0 END}. */
+  private Optional<ScanTerm> translateCounter(Case node) {
+    Case.When branch = node.branches().get(0);
+    if (node.branches().size() > 1
+        || findNumber(node.otherwise())
+            .filter(term -> Objects.equals(term.constant(), 0L))
+            .isEmpty()) {
+      return Optional.empty();
+    }
+    return findNumber(branch.result())
+        .flatMap(
+            value ->
+                findTerm(branch.condition())
+                    .filter(condition -> condition.type().equals(SqlType.BOOLEAN))
+                    .map(
+                        condition ->
+                            ScanTerm.of(
+                                Operator.COALESCE,
+                                SqlType.BOOLEAN,
+                                condition,
+                                ScanTerm.ofConstant(0, SqlType.BOOLEAN)))
+                    .map(flag -> ScanTerm.of(Operator.MULTIPLY, value.type(), flag, value)));
+  }
+
+  private Optional<ScanTerm> findNumber(SqlExpression node) {
+    return findTerm(node).filter(term -> term.constant() != null && isNumber(term.type()));
   }
 
   private Optional<ScanTerm> testForNull(SqlExpression node) {
@@ -270,7 +302,12 @@ final class TermTranslator {
 
   /** DuckDB computes every decimal result of up to 18 digits without an error. */
   private static Optional<SqlType> findResultType(Operator operator, SqlType left, SqlType right) {
-    if (!isNumber(left) || !isNumber(right) || left.getKind() != right.getKind()) {
+    if (left.equals(SqlType.DATE) && operator != Operator.MULTIPLY) {
+      return right.equals(SqlType.INTEGER)
+          ? Optional.of(SqlType.DATE)
+          : Optional.of(SqlType.BIGINT)
+              .filter(type -> right.equals(SqlType.DATE) && operator == Operator.SUBTRACT);
+    } else if (!isNumber(left) || !isNumber(right) || left.getKind() != right.getKind()) {
       return Optional.empty();
     } else if (left.isInteger()) {
       return Optional.of(left);
