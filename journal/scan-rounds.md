@@ -45,3 +45,21 @@ estimate exceeds the limits. A filtered build side is still measured, because a 
 
 On an overloaded machine, three alternating runs of TPC-H 10 took 4.9 s (4.9 to 5.1) before and 3.7 s (2.9 to 4.6) after. Part of that gain is an
 exchange that the aggregate no longer needs, because no broadcast can change the join's partitioning. TPC-H 14 kept its plan and its time.
+
+## Finer and coarser batches on many slots
+
+On 24 cores, 37 files of two row groups are two rounds of whole files or four of row groups, and the simulation rates both about equally. I added the first fetch to it,
+which favours row groups. On 8 cores with 13 such files, seven queries then took 0.608 s against 0.552 s, and 12% more CPU (five alternating runs on a loaded machine). A further batch cost
+11 to 40 ms of CPU, mostly where it repeats the groups of a partial aggregate. The term was removed. A larger fixed cost for each batch, with replays in the simulation, chose the same batches
+for four of five queries on 37 files.
+
+Three changes stay. They were checked by their batch counts and not timed:
+
+| Change | Batches before | After |
+|---|---|---|
+| A short last row group is never a batch of its own. `quality_summary` had one for each file | 111 | 74 |
+| Smaller batches than usual are not chosen beyond 8,192. For 5,100 files on 600 slots, halves would double the exchange's index and halve its partitions | 10,200 | 5,100 |
+| A consumer of four to eight rounds that writes no data files halves its last round | Four rounds | Three, and two of half the size |
+
+A simulation of 64 workers of uneven speed, with the fetch and compute times of the large run's stages, gave that cut 2 to 4%, and a smaller first round nothing more.
+Moving a prefetched batch to an idle worker, which the scheduler does already, gave 3 to 9%. Moving it only if its wait exceeds a new fetch changed the time by under 2%, so that was not built.

@@ -72,9 +72,9 @@ public final class InputSplitter {
     for (int index = 1; index < offsets.length; index++) {
       long offset = offsets[index];
       long end = index + 1 < offsets.length ? offsets[index + 1] : sizeBytes;
-      // A row group joins the part that holds its middle, so a short last one is never alone.
+      // A row group joins the part that holds its middle, and a short last one is never alone.
       long partIndex = Math.min((offset + end) / 2 / partBytes, partCount - 1);
-      if (offset > start && offset < sizeBytes && partIndex > previousPartIndex) {
+      if (offset > start && sizeBytes - offset > partBytes / 4 && partIndex > previousPartIndex) {
         parts.add(file.withByteRange(baseOffset + start, offset - start));
         start = offset;
       }

@@ -30,6 +30,12 @@ public final class BatchSizer {
 
   private static final List<Double> SIZE_FACTORS = List.of(1.0, 1.1, 1.25, 0.6, 0.5, 0.33, 0.25);
 
+  /**
+   * Smaller batches than usual are not chosen beyond this count. They would enlarge the index of an
+   * exchange, which then gets fewer partitions than its consumers need.
+   */
+  private static final int MAXIMUM_REFINED_COUNT = 8192;
+
   /** The batch size at a job's start and end. A smaller one would rarely cut a row group. */
   private static final long TAIL_BATCH_BYTES = LARGE_BATCH_BYTES / 4;
 
@@ -134,6 +140,8 @@ public final class BatchSizer {
     }
     List<Long> sizes =
         SIZE_FACTORS.stream()
+            .filter(
+                factor -> factor >= 1 || roundCount * slotCount <= factor * MAXIMUM_REFINED_COUNT)
             .map(factor -> Math.max(SMALL_BATCH_BYTES, (long) (evenBytes * factor)))
             .distinct()
             .toList();

@@ -114,6 +114,34 @@ class BatchSizerTest {
             null));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    // The short row groups get no batches.
+    "37, 61, 24, 4, 74",
+    // Halves would fill the rounds better, but double the index of an exchange.
+    "5100, 190, 600, 1, 5100"
+  })
+  void choosesWholeFilesOrRowGroups(
+      int fileCount, long fileMegabytes, int slotCount, int minimumRoundCount, int expectedCount) {
+    long rowGroupBytes = fileMegabytes * 485_000;
+    List<InputFile> files =
+        Collections.nCopies(
+            fileCount,
+            new InputFile(
+                Location.parse("s3://warehouse/input.parquet"),
+                fileMegabytes * 1_000_000,
+                null,
+                Map.of(),
+                null,
+                null,
+                List.of(4L, rowGroupBytes, 2 * rowGroupBytes),
+                null));
+
+    long sizeBytes = BatchSizer.chooseBatchSize(files, slotCount, minimumRoundCount);
+
+    assertThat(InputSplitter.splitFiles(files, sizeBytes)).hasSize(expectedCount);
+  }
+
   @Test
   void smallInputIsOneBatch() {
     List<InputFile> files =

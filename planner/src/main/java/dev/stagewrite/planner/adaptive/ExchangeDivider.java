@@ -122,7 +122,9 @@ final class ExchangeDivider {
     // The other arrangements size their batches by the files that they write.
     if (!(stage.sink() instanceof TableSink sink)
         || sink.arrangement() == TableSink.Arrangement.QUERY_KEYS) {
-      int tailFactor = sizer.chooseTailFactor(totalBytes, batches.size() - start, readCount);
+      int tailFactor =
+          sizer.chooseTailFactor(
+              totalBytes, batches.size() - start, readCount, stage.sink() instanceof TableSink);
       if (tailFactor > 1) {
         splitLastRound(sources, partBytes, tailFactor);
       }

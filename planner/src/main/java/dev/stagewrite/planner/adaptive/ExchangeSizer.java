@@ -51,6 +51,9 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
   /** The most batches into which one of a stage's last round is cut. */
   private static final int MAXIMUM_TAIL_FACTOR = 4;
 
+  /** Up to this many rounds, a last round that writes no data files is still halved. */
+  private static final int MAXIMUM_HALVED_ROUND_COUNT = 8;
+
   /** Batches are not divided for overlap if their stage would then send more requests. */
   private static final int MAXIMUM_OVERLAP_READ_COUNT = 2_000_000;
 
@@ -165,17 +168,18 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
    * Returns the number of batches into which each of the last round's is cut. After a few rounds of
    * equal batches, one replay would run alone for a whole further round (journal/scan-rounds.md).
    */
-  int chooseTailFactor(long storedBytes, int batchCount, long readCount) {
+  int chooseTailFactor(long storedBytes, int batchCount, long readCount, boolean writesFiles) {
     int slotCount = Math.max(1, settings.slotCount());
-    if (settings.batchSizeBytes() != null
-        || batchCount <= slotCount
-        || batchCount >= OVERLAP_ROUND_COUNT * slotCount) {
+    if (settings.batchSizeBytes() != null || batchCount <= slotCount) {
       return 1;
+    }
+    int maximumFactor = MAXIMUM_TAIL_FACTOR;
+    if (batchCount >= OVERLAP_ROUND_COUNT * slotCount) {
+      maximumFactor = writesFiles || batchCount > MAXIMUM_HALVED_ROUND_COUNT * slotCount ? 1 : 2;
     }
     long minimumBytes =
         Math.max(MINIMUM_OVERLAP_BATCH_BYTES / 2, countRequests(readCount) * MINIMUM_READ_BYTES);
-    return (int)
-        Math.max(1, Math.min(MAXIMUM_TAIL_FACTOR, storedBytes / batchCount / minimumBytes));
+    return (int) Math.max(1, Math.min(maximumFactor, storedBytes / batchCount / minimumBytes));
   }
 
   /** Returns the partition count of an exchange that may reach {@code sizeBytes}. */

@@ -159,6 +159,15 @@ class ExchangeDividerTest {
         .toList();
   }
 
+  @ParameterizedTest
+  @CsvSource({"24, true, 4", "32, true, 1", "32, false, 2", "64, false, 2", "72, false, 1"})
+  void lastRoundIsCutLessWithMoreRounds(int batchCount, boolean writesFiles, int expectedFactor) {
+    assertThat(
+            new ExchangeSizer(new SizingSettings(8, null, 0))
+                .chooseTailFactor(batchCount * 80_000_000L, batchCount, 40, writesFiles))
+        .isEqualTo(expectedFactor);
+  }
+
   @Test
   void batchesGrowSoThatReadsStayLarge() {
     ExchangeSizer sizer = new ExchangeSizer(new SizingSettings(4800, null, 0));
