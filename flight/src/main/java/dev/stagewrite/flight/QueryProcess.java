@@ -13,6 +13,7 @@ import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.QueryResult;
 import dev.stagewrite.query.inspect.RowSink;
+import dev.stagewrite.query.inspect.SpareEngine;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.StatementDescriber;
@@ -31,7 +32,12 @@ final class QueryProcess {
   record Call(Request request, @Nullable UserRights rights) {}
 
   /** {@code environment} has the user's rights. */
-  record Context(Environment environment, PlanningEngineCache engines, RowSink sink) {
+  record Context(
+      Environment environment, PlanningEngineCache engines, SpareEngine spareEngine, RowSink sink) {
+    TableQuery createQueries() {
+      return new TableQuery(environment, spareEngine);
+    }
+
     StatementPlan planStatement(SqlRequest statement) {
       return StatementPlanner.planStatement(environment, engines, statement);
     }
@@ -50,7 +56,8 @@ final class QueryProcess {
   record Describe(SqlRequest statement) implements Request {
     @Override
     public StatementDescriber.Description handleRequest(Context context) {
-      return new StatementDescriber(context.environment(), context.engines())
+      return new StatementDescriber(
+              context.environment(), context.engines(), context.createQueries())
           .describeStatement(statement);
     }
   }
@@ -77,7 +84,7 @@ final class QueryProcess {
           run.request().withInspection(Inspection.ofInputs(Inspection.NO_ROW_LIMIT));
       return new Remainder(
           null,
-          new TableQuery(context.environment()).streamLocally(query, sizeLimitBytes, context.sink())
+          context.createQueries().streamLocally(query, sizeLimitBytes, context.sink())
               ? null
               : query);
     }
@@ -86,7 +93,7 @@ final class QueryProcess {
   record StreamStagedRows(QueryRequest job) implements Request {
     @Override
     public Long handleRequest(Context context) {
-      new TableQuery(context.environment()).streamStagedRows(job, context.sink());
+      context.createQueries().streamStagedRows(job, context.sink());
       return context.sink().getRowCount();
     }
   }
@@ -99,6 +106,7 @@ final class QueryProcess {
     NativeLibraries.startLoading();
     Environment environment = Environment.fromVariables(System.getenv());
     PlanningEngineCache engines = new PlanningEngineCache();
+    SpareEngine spareEngine = new SpareEngine();
     BufferAllocator allocator = new RootAllocator();
     CallableProcess.serveCalls(
         Call.class,
@@ -108,6 +116,7 @@ final class QueryProcess {
                     new Context(
                         environment.withRights(call.rights()).openScope(),
                         engines,
+                        spareEngine,
                         new BatchEncoder(allocator, channel))));
   }
 }

@@ -46,11 +46,18 @@ public final class TableQuery implements QueryEvaluator {
   public static final int DEFAULT_ROW_LIMIT = 10_000;
 
   private final Environment environment;
+  private final @Nullable SpareEngine spareEngine;
 
   /** {@code input} has the text of {@code columns}. */
   private record StagedResult(List<Column> columns, PinnedInput input) {}
 
   public TableQuery(Environment environment) {
+    this(environment, null);
+  }
+
+  /** With a {@code spareEngine}, a long-lived process answers sooner. */
+  public TableQuery(Environment environment, @Nullable SpareEngine spareEngine) {
+    this.spareEngine = spareEngine;
     this.environment = environment.openScope();
   }
 
@@ -156,24 +163,31 @@ public final class TableQuery implements QueryEvaluator {
     InspectedQuery query = new InspectedQuery(environment, request);
     Session session = query.getSession();
     // A planning process is killed at twice its heap, so the engine must spill before that.
-    try (Engine engine =
-        session.openEngine(
-            AggregateOrderGuard.limitThreads(
-                    EngineSettings.ofAllCores(ScratchDirectory.chooseDefaultRoot()), request.sql())
-                .withMemoryLimitBytes(Runtime.getRuntime().maxMemory()))) {
-      engineListener.accept(engine);
-      Map<String, InputSource> sources = query.openSources(engine, request.sql());
-      return action.apply(
-          new LocalQuery(
-              environment,
-              engine,
-              request.sql(),
-              sources,
-              () ->
-                  QueryPlan.parsePlan(
-                      query
-                          .defineJob(new QueryPlanner(environment), request.sql(), sources)
-                          .producer())));
+    EngineSettings settings =
+        AggregateOrderGuard.limitThreads(
+                EngineSettings.ofAllCores(ScratchDirectory.chooseDefaultRoot()), request.sql())
+            .withMemoryLimitBytes(Runtime.getRuntime().maxMemory());
+    Function<Engine, T> task =
+        engine -> {
+          engineListener.accept(engine);
+          Map<String, InputSource> sources = query.openSources(engine, request.sql());
+          return action.apply(
+              new LocalQuery(
+                  environment,
+                  engine,
+                  request.sql(),
+                  sources,
+                  () ->
+                      QueryPlan.parsePlan(
+                          query
+                              .defineJob(new QueryPlanner(environment), request.sql(), sources)
+                              .producer())));
+        };
+    if (spareEngine != null) {
+      return spareEngine.useEngine(session, settings, task);
+    }
+    try (Engine engine = session.openEngine(settings)) {
+      return task.apply(engine);
     }
   }
 

@@ -33,7 +33,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Binds a prepared statement over empty tables. It reads no row and changes nothing. */
-public record StatementDescriber(Environment environment, PlanningEngineCache engines) {
+public record StatementDescriber(
+    Environment environment, PlanningEngineCache engines, TableQuery queries) {
   /** A string literal passes the parser and the expansion of views and macros. */
   private static final String MARKER_PREFIX = "stagewrite_parameter_";
 
@@ -60,7 +61,7 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
             placeholders.bindExpressions(index -> "CAST(NULL AS " + types.get(index) + ")"));
     return new Description(
         plan instanceof StatementPlan.RunQuery query
-            ? new TableQuery(environment).describeColumns(query.request())
+            ? queries.describeColumns(query.request())
             : plan instanceof StatementPlan.ReturnRows rows ? rows.result().columns() : List.of(),
         types);
   }
