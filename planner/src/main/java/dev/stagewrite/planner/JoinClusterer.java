@@ -40,7 +40,7 @@ final class JoinClusterer {
 
   /** Returns the last stage's {@code subplan}, with the same rows in an order that suits files. */
   static Subplan clusterJoins(Subplan subplan, Relation result, FileLayout layout) {
-    return layout.sortOrder().isSorted() || !result.order().isEmpty()
+    return layout.isAbsent() || layout.sortOrder().isSorted() || !result.order().isEmpty()
         ? subplan
         : subplan.withRoot(
             new JoinClusterer(subplan.sources()).clusterRows(subplan.root(), result.columns()));

@@ -193,8 +193,29 @@ public final class ChangeQuery {
                         requireNonNull(qualifiers.get(clause.match())),
                         formatChange(rows.get(clause), packedIndexes)))
             .collect(Collectors.joining());
-    return "%sSELECT %s FROM (SELECT %s, CASE%s END AS %s FROM %s) WHERE %s IS NOT NULL"
-        .formatted(withClause, items, innerItems, clauses, CHANGE, formatTables(), CHANGE);
+    return "%sSELECT %s FROM (SELECT %s, CASE%s END AS %s FROM %s)%s"
+        .formatted(
+            withClause,
+            items,
+            innerItems,
+            clauses,
+            CHANGE,
+            formatTables(),
+            changesEveryRow() ? "" : " WHERE " + CHANGE + " IS NOT NULL");
+  }
+
+  /**
+   * Returns whether each row of the join meets a clause that changes it. A filter would evaluate
+   * every clause a second time.
+   */
+  private boolean changesEveryRow() {
+    List<Clause> clauses = statement.clauses();
+    return clauses.stream().noneMatch(clause -> clause.action() instanceof RowChange.DoNothing)
+        && Stream.concat(Stream.of(Match.MATCHED), clauses.stream().map(Clause::match))
+            .allMatch(
+                match ->
+                    clauses.stream()
+                        .anyMatch(clause -> clause.match() == match && clause.condition() == null));
   }
 
   private ClauseValues createValues(List<Column> sourceColumns) {
