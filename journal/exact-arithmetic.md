@@ -124,3 +124,22 @@ Nanoseconds a row for 2 million rows, the best of three runs, with the old and t
 
 A subquery's column with a known denominator now carries only its numerator, whose text is one term. That alone took the three
 sums from 1,004 to 916, which is within the noise. A comparison of two columns still encodes both sides, so that it can be a join key.
+
+## One check for a chunk
+
+Each token filled two arrays, also for a constant, and each row passed a switch and two checks for overflow. `NarrowLoops` now bounds the terms of a chunk once, and then runs a loop without branches
+for a product, a quotient or a rounding. Operands and results are copied in bulk. A comparison of two columns is encoded as text only where a join could use it.
+
+Nanoseconds a row for 1 million rows, the best of eight repeats in each of three processes, with the old and the new code at the same time:
+
+| Query | Floating point | Before | After |
+|---|---|---|---|
+| `round(amount * 15 / 100, 2)` | 44 to 47 | 61 to 62 | 30 to 36 |
+| `(amount * 15 / 100)::DECIMAL(18, 2)` | 23 to 29 | 41 to 62 | 51 to 57 |
+| `(amount * days / 30 / rate)::DECIMAL(14, 2)` | 30 to 39 | 71 to 77 | 36 to 49 |
+| `amount / days > id % 1000` | 10 to 14 | 112 to 142 | 33 to 40 |
+| `round(sum(amount / days), 2)` | 6 to 8 | 148 to 181 | 99 to 109 |
+| `round(q, 2)` of a subquery's `amount / days` | 41 to 45 | 167 to 223 | 165 to 178 |
+| Three sums of lines with three nested roundings | 127 to 141 | 212 to 253 | 114 to 138 |
+
+Two rows did not gain. About half of the first cast is DuckDB's conversion from HUGEINT, and the subquery still passes its quotient as text.

@@ -18,9 +18,6 @@ final class PageCompressor {
   /** The share of the compressed size that a greater effort must save. */
   private static final double MINIMUM_SAVING = 0.04;
 
-  /** The same after {@link Effort#SPARSE_SEARCH}, which saves less time than a copy does. */
-  private static final double MINIMUM_SAVING_AFTER_SPARSE_SEARCH = 0.03;
-
   private final PageScratch scratch;
   private Effort effort = Effort.FAR_MATCHES;
   private long unsampledBytes;
@@ -47,16 +44,11 @@ final class PageCompressor {
   }
 
   private void chooseEffort(int sampleBytes) {
-    double limitBytes = Double.POSITIVE_INFINITY;
+    int chosenSizeBytes = Integer.MAX_VALUE;
     for (Effort candidate : Effort.values()) {
       int sizeBytes = scratch.compressPrefix(candidate, sampleBytes);
-      if (sizeBytes < limitBytes) {
-        limitBytes =
-            sizeBytes
-                * (1
-                    - (candidate == Effort.SPARSE_SEARCH
-                        ? MINIMUM_SAVING_AFTER_SPARSE_SEARCH
-                        : MINIMUM_SAVING));
+      if (sizeBytes < (1 - MINIMUM_SAVING) * chosenSizeBytes) {
+        chosenSizeBytes = sizeBytes;
         effort = candidate;
       }
     }

@@ -31,11 +31,6 @@ final class PageScratch implements AutoCloseable {
   enum Effort {
     /** Almost no search for matches, and no entropy coding. */
     COPY(-10_000, 7, 6),
-    /**
-     * A search at every third byte, and no entropy coding of literals. It is up to a third faster
-     * for 8-byte numbers whose 2 or 3 low bytes are random.
-     */
-    SPARSE_SEARCH(-2, 4, 6),
     /** Entropy coding, and the matches that a table of 64 entries finds; best for most numbers. */
     ADJACENT_MATCHES(1, 7, 6),
     /** A table that fits the L1 cache; best for codes and text with a fixed structure. */
