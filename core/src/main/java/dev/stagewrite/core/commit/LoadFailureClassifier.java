@@ -4,13 +4,10 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
-import dev.stagewrite.core.table.TableHead;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +44,10 @@ public record LoadFailureClassifier(Environment environment, Location tableLocat
       }
       boolean isCommitted = state.status() == JobState.Status.COMMITTED;
       mayBePublished = isCommitted || state.status() == JobState.Status.COMMITTING;
-      if (mayBePublished) {
-        // With a readable head, a committed job's failure has another cause. If the name has passed
-        // to another table, no repetition resolves an intent, and that table has none of the job's
-        // rows.
-        Optional<TableHead> head = table.findHead();
-        return !isCommitted && (head.isEmpty() || StateReconciler.belongsToTable(state, head));
+      if (isCommitted) {
+        // With a readable head, the failure has another cause, such as a replaced table.
+        table.findHead();
+        return false;
       }
     } catch (RuntimeException e) {
       LOGGER.debug(

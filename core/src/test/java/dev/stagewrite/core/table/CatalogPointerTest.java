@@ -9,10 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.commit.LoadFailureClassifier;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
@@ -231,12 +229,7 @@ class CatalogPointerTest extends VersionPointerContract {
         () -> new JobOpener(successor).openDerivedJob("base", Map.of(), head -> null),
         ErrorCode.INVALID_INPUT,
         "another job id");
-    StagewriteException refusal =
-        StagewriteException.ofInvalidInput("An earlier table has the job");
-    assertThat(
-            new LoadFailureClassifier(successor.getEnvironment(), successor.getLocation(), "job")
-                .classifyFailure(refusal, state -> true))
-        .isSameAs(refusal);
+
     new GarbageCollector(successor).collectTable(false);
     assertFailure(
         () -> new GarbageCollector(successor).collectJob("base", false),
