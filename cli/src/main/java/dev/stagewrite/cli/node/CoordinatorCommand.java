@@ -148,7 +148,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
                   ObjectStores.ALLOWED_LOCATIONS_VARIABLE, "every location that this node can"));
     }
     coordinator.startElection();
-    new MaintenanceLoop(environment, coordinator, catalog).startRounds(SystemTaskRunner.INSTANCE);
+    new MaintenanceLoop(environment, coordinator, catalog, usersFile != null)
+        .startRounds(SystemTaskRunner.INSTANCE);
     ListenOptions.runUntilTerminated(
         () -> {
           stopSqlServer.run();

@@ -31,11 +31,14 @@ public final class MaintenanceLoop {
   private final Environment environment;
   private final Coordinator coordinator;
   private final TableCatalog catalog;
+  private final boolean hasUsers;
   private final Set<Location> dueTables = new LinkedHashSet<>();
   private Map<String, Long> seenCommitMillis = Map.of();
   private long nextSweepMillis;
 
-  public MaintenanceLoop(Environment environment, Coordinator coordinator, TableCatalog catalog) {
+  public MaintenanceLoop(
+      Environment environment, Coordinator coordinator, TableCatalog catalog, boolean hasUsers) {
+    this.hasUsers = hasUsers;
     this.environment = environment;
     this.coordinator = coordinator;
     this.catalog = catalog;
@@ -74,7 +77,8 @@ public final class MaintenanceLoop {
   /** A table whose maintenance fails waits for its next commit, or for the next sweep. */
   private boolean visitTable(Location table) {
     try {
-      return new TableMaintainer(coordinator, Table.at(environment, table)).maintainTable();
+      return new TableMaintainer(coordinator, Table.at(environment, table), hasUsers)
+          .maintainTable();
     } catch (RuntimeException e) {
       LOGGER.warn("The maintenance of table={} failed: {}", table, Failure.of(e).toSingleLine());
       return true;

@@ -10,12 +10,15 @@ import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.coordinator.AutomaticCompactions;
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.coordinator.UserSession;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.maintenance.GarbageReport;
 import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.plan.StageSummary;
@@ -48,11 +51,25 @@ public final class TableMaintainer {
    */
   private static final Duration MAXIMUM_COMPACTION_DELAY = Duration.ofDays(7);
 
+  /** No named user can have this name. */
+  private static final String USER_NAME = "(maintenance)";
+
   private final Coordinator coordinator;
+  private final UserSession session;
   private final Table table;
   private final OpenJobs openJobs;
 
-  public TableMaintainer(Coordinator coordinator, Table table) {
+  /**
+   * @param hasUsers whether the cluster has named users. A compaction then reads only the table's
+   *     own location, because a user's manifest could make it copy the files of others.
+   */
+  public TableMaintainer(Coordinator coordinator, Table table, boolean hasUsers) {
+    Location location = table.getLocation().resolveLinks();
+    this.session =
+        coordinator.openSession(
+            hasUsers
+                ? new UserRights(USER_NAME, List.of(), List.of(location), location, List.of())
+                : null);
     this.coordinator = coordinator;
     this.table = table;
     this.openJobs = new OpenJobs(coordinator, table);
@@ -114,7 +131,7 @@ public final class TableMaintainer {
         QueryRequest.ofCompaction(
             AutomaticCompactions.JOB_ID_PREFIX + table.getEnvironment().generateUuid(),
             table.getLocation());
-    if (!isWorthwhile(coordinator.explainQuery(request).stages(), changes, metadata)) {
+    if (!isWorthwhile(session.explainQuery(request).stages(), changes, metadata)) {
       return true;
     }
     try {
@@ -168,7 +185,7 @@ public final class TableMaintainer {
   }
 
   private void runJob(QueryRequest request, boolean shouldCommit) {
-    coordinator.runJob(
+    session.runJob(
         new JobSubmission(request, shouldCommit, InjectedFaults.NONE)
             .withPriority(Integer.MIN_VALUE),
         progress -> {

@@ -15,6 +15,8 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +67,7 @@ class MaintenanceTest {
   }
 
   private boolean maintainTable() {
-    return new TableMaintainer(coordinator, table).maintainTable();
+    return new TableMaintainer(coordinator, table, /* hasUsers= */ false).maintainTable();
   }
 
   private List<Long> listVersions() {
@@ -80,7 +82,8 @@ class MaintenanceTest {
   @Test
   void loopCompactsOnceAndKeepsRecentVersions() {
     appendFiles(0, 3, ENABLED);
-    MaintenanceLoop loop = new MaintenanceLoop(cluster.getEnvironment(), coordinator, catalog);
+    MaintenanceLoop loop =
+        new MaintenanceLoop(cluster.getEnvironment(), coordinator, catalog, /* hasUsers= */ true);
 
     loop.runRound();
     assertThat(table.loadHead().getSnapshot(null).summary()).containsEntry("total-data-files", "1");
@@ -146,6 +149,17 @@ class MaintenanceTest {
     ClusterFixture.waitUntil(
         () -> maintainTable() && listVersions().size() <= expectedVersions.size());
     assertThat(listVersions()).isEqualTo(expectedVersions);
+  }
+
+  @Test
+  void compactionAmongUsersReadsNoFileOutsideItsTable() throws IOException {
+    appendFiles(0, 3, ENABLED);
+    Path files = location.resolve("data/append-0").toPath();
+    Files.createSymbolicLink(files, Files.move(files, directory.resolve("payroll")));
+
+    assertThatThrownBy(new TableMaintainer(coordinator, table, /* hasUsers= */ true)::maintainTable)
+        .hasMessageContaining("may not read");
+    assertThat(listVersions()).containsExactly(1L, 2L, 3L);
   }
 
   @Test

@@ -63,7 +63,6 @@ final class TableGrants {
   Optional<LoadTableResponse> findTable() {
     Optional<LoadTableResponse> response = catalog.findTable(table);
     response.ifPresent(this::addGrants);
-    isLoaded = true;
     return response;
   }
 
@@ -91,14 +90,19 @@ final class TableGrants {
                       : clients.getClient(
                           table, location, StorageGrant.ofEncryption(grant.encryptionVariables()));
             });
+    isLoaded = true;
   }
 
   void loadIfAbsent() {
     if (!isLoaded) {
       loadLock.lock();
       try {
-        if (!isLoaded) {
-          findTable();
+        // The table may get its name back, and other credentials or keys are no substitute.
+        if (!isLoaded && findTable().isEmpty()) {
+          throw StagewriteException.of(
+              ErrorCode.STORE_UNAVAILABLE,
+              "The access to table %s cannot be loaded: it was dropped or renamed",
+              table);
         }
       } finally {
         loadLock.unlock();

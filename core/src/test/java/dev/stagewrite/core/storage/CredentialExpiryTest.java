@@ -118,6 +118,19 @@ class CredentialExpiryTest {
   }
 
   @Test
+  void workerThatJoinsDuringRenameLoadsTableLater() {
+    Environment job = environment.openScope();
+    isDropped = true;
+    assertFailure(() -> job.catalogs().loadGrants(TABLE), ErrorCode.STORE_UNAVAILABLE, "renamed");
+
+    isDropped = false;
+    job.catalogs().loadGrants(TABLE);
+    job.store().headObject(FILE);
+
+    assertThat(accessKeyIds).containsExactly("vended");
+  }
+
+  @Test
   void keepsVendedKeyUntilExpiry() throws InterruptedException {
     expiryMillis = Long.MAX_VALUE / 2;
     ObjectStore store = loadTable().getStore();

@@ -208,7 +208,8 @@ class CatalogEvidenceTest {
   @Test
   void tableGetsItsNamespaceLocationIfTheCatalogAssignsNone() {
     String directory = TestTable.LOCATION.resolve("billing.db").uri();
-    catalog.backend.setProperties(Namespace.of("billing"), Map.of("location", directory + "/"));
+    catalog.backend.setProperties(
+        Namespace.of("billing"), Map.of("location", directory.replace("s3:", "s3a:") + "/"));
     catalog.fault =
         (request, handler) -> {
           if (request.body() instanceof CreateTableRequest creation
