@@ -8,13 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.cluster.coordinator.JobStatus;
 import dev.stagewrite.cluster.http.UserDirectory;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.testing.TestCertificate;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import java.math.BigDecimal;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,9 +35,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.apache.arrow.flight.CallOption;
+import org.apache.arrow.flight.CallOptions;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.auth2.BearerCredentialWriter;
+import org.apache.arrow.flight.grpc.CredentialCallOption;
+import org.apache.arrow.flight.sql.FlightSqlClient;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -271,6 +286,8 @@ class JdbcTest {
   void reportsFailuresBeforeAndAfterTheFirstRow() {
     assertThatThrownBy(() -> queryRows(connection, "SELECT missing FROM shop.one"))
         .hasStackTraceContaining("\"missing\" not found");
+    assertThatThrownBy(() -> connection.prepareStatement("SELECT ?, $1"))
+        .hasStackTraceContaining("expected either only ?");
     assertThatThrownBy(() -> queryRows(connection, "SELECT 1; SELECT 2"))
         .hasStackTraceContaining("has 2 statements");
     assertThatThrownBy(
@@ -336,6 +353,54 @@ class JdbcTest {
     long startMillis = cpuMillis.get();
     Sleeper.SYSTEM.sleep(Duration.ofMillis(300));
     return cpuMillis.get() - startMillis <= 10;
+  }
+
+  /**
+   * The JDBC driver neither cancels an update nor sends one as a query, so this uses Arrow's
+   * client.
+   */
+  @Test
+  void abortsACancelledWriteAndRunsAWriteThatIsSentAsAQueryOnce() throws Exception {
+    CallOption token = new CredentialCallOption(new BearerCredentialWriter(ClusterFixture.TOKEN));
+    int port = URI.create(url.substring("jdbc:".length())).getPort();
+    try (BufferAllocator allocator = new RootAllocator();
+        FlightSqlClient client =
+            new FlightSqlClient(
+                FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", port))
+                    .build())) {
+      Ticket ticket =
+          client
+              .execute("CREATE TABLE shop.once AS FROM range(3)", token)
+              .getEndpoints()
+              .get(0)
+              .getTicket();
+      for (int repetition = 0; repetition < 2; repetition++) {
+        try (FlightStream stream = client.getStream(ticket, token)) {
+          assertThat(stream.next()).isTrue();
+          assertThat(stream.getRoot().contentToTSVString()).isEqualTo("row_count\n3\n");
+        }
+      }
+
+      assertThatThrownBy(
+              () ->
+                  client.executeUpdate(
+                      "CREATE TABLE shop.never AS SELECT max(hash(range))::VARCHAR AS top "
+                          + ENDLESS_QUERY,
+                      token,
+                      CallOptions.timeout(1, TimeUnit.SECONDS)))
+          .hasStackTraceContaining("deadline");
+    }
+
+    ClusterFixture.waitUntil(
+        () ->
+            coordinator.getStatus().jobs().stream()
+                .map(JobStatus::progress)
+                .anyMatch(
+                    job ->
+                        job.key().table().getName().equals("never")
+                            && job.failure() != null
+                            && job.failure().code() == ErrorCode.JOB_ABORTED));
+    assertThat(queryRows(connection, "SELECT count(*) FROM shop.once")).containsExactly("3");
   }
 
   @Test
