@@ -56,8 +56,7 @@ final class QueryProcess {
   record Describe(SqlRequest statement) implements Request {
     @Override
     public StatementDescriber.Description handleRequest(Context context) {
-      return new StatementDescriber(
-              context.environment(), context.engines(), context.createQueries())
+      return new StatementDescriber(context.environment(), context.engines())
           .describeStatement(statement);
     }
   }

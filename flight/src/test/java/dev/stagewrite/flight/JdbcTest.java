@@ -233,6 +233,8 @@ class JdbcTest {
     assertThat(queryRows(connection, "SHOW VIEWS FROM my_meta"))
         .containsExactly("my_meta|totals|VIEW");
     assertThat(queryRows(connection, "FROM my_meta.lines")).isEmpty();
+    assertThat(queryRows(connection, "SUMMARIZE my_meta.lines")).hasSize(2);
+    assertThat(queryRows(connection, "DESCRIBE my_meta.totals").get(0)).startsWith("total|HUGEINT");
     assertThat(queryRows(standbyConnection, "FROM shop.one WHERE id + 1 = 0")).isEmpty();
   }
 

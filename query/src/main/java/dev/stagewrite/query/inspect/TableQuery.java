@@ -143,11 +143,6 @@ public final class TableQuery implements QueryEvaluator {
     return useQuery(request, engine -> {}, query -> query.runQuery(rowLimit, sizeLimitBytes));
   }
 
-  /** Returns the columns of the request's query without running it. */
-  public List<Column> describeColumns(QueryRequest request) {
-    return useQuery(request, engine -> {}, LocalQuery::describeColumns);
-  }
-
   /** Writes the whole result to {@code sink}, or nothing and returns false if it needs a job. */
   public boolean streamLocally(QueryRequest request, long sizeLimitBytes, RowSink sink) {
     return useQuery(request, sink::registerEngine, query -> query.streamRows(sizeLimitBytes, sink));

@@ -16,7 +16,6 @@ import dev.stagewrite.planner.PlanningEngineCache;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputResolver;
 import dev.stagewrite.planner.statement.StatementBinder;
-import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.Placeholders;
 import dev.stagewrite.sql.statement.RowChange;
@@ -28,13 +27,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Binds a prepared statement over empty tables. It reads no row and changes nothing. */
-public record StatementDescriber(
-    Environment environment, PlanningEngineCache engines, TableQuery queries) {
+public record StatementDescriber(Environment environment, PlanningEngineCache engines) {
   /** A string literal passes the parser and the expansion of views and macros. */
   private static final String MARKER_PREFIX = "stagewrite_parameter_";
 
@@ -61,9 +60,27 @@ public record StatementDescriber(
             placeholders.bindExpressions(index -> "CAST(NULL AS " + types.get(index) + ")"));
     return new Description(
         plan instanceof StatementPlan.RunQuery query
-            ? queries.describeColumns(query.request())
+            ? describeColumns(query.request())
             : plan instanceof StatementPlan.ReturnRows rows ? rows.result().columns() : List.of(),
         types);
+  }
+
+  /** The planning engine is running already. The rewrites of a query change none of its types. */
+  private List<Column> describeColumns(QueryRequest query) {
+    return DeepQueries.runTask(
+        query.sql(),
+        () ->
+            engines.useEngine(
+                createSession(query.timeZone()),
+                query.inputs().keySet(),
+                engine -> {
+                  checkAccess(() -> SqlParser.parseQuery(engine, query.sql()));
+                  return engine.describeQuery(Sql.formatSubquery(createInputs(engine, query)));
+                }));
+  }
+
+  private Session createSession(String timeZone) {
+    return new Session(timeZone, environment.clock().millis());
   }
 
   private StatementPlan planText(SqlRequest request, String sql) {
@@ -76,12 +93,12 @@ public record StatementDescriber(
         planText(request, placeholders.bindExpressions(StatementDescriber::formatMarker));
     List<SqlType> types =
         new ArrayList<>(Collections.nCopies(placeholders.countParameters(), SqlType.VARCHAR));
-    Session session = new Session(request.timeZone(), environment.clock().millis());
-    try (Engine engine = session.openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
+    try (Engine engine =
+        createSession(request.timeZone()).openEngine(ScratchDirectory.chooseDefaultRoot(), 1)) {
       String sql;
       if (plan instanceof StatementPlan.RunQuery query) {
         sql = createInputs(engine, query.request());
-        checkAccess(SqlParser.parseQuery(engine, sql));
+        checkAccess(() -> SqlParser.parseQuery(engine, sql));
       } else if (plan instanceof StatementPlan.RunJob job) {
         sql = createTables(engine, job.request());
       } else {
@@ -137,20 +154,21 @@ public record StatementDescriber(
         createInputs(engine, StatementBinder.bindRequest(environment, engine, job, head).request());
     Statement statement = StatementParser.parseStatement(engine, sql);
     if (statement instanceof Statement.Insert insert) {
-      checkAccess(SqlParser.parseQuery(engine, insert.query()));
+      checkAccess(() -> SqlParser.parseQuery(engine, insert.query()));
       return insert.formatSql(RowChange.TARGET_NAME, insert.query());
     }
     checkAccess(
-        statement instanceof RowChange change
-            ? change.collectNodes()
-            : SqlParser.parseQuery(engine, sql));
+        () ->
+            statement instanceof RowChange change
+                ? change.collectNodes()
+                : SqlParser.parseQuery(engine, sql));
     return sql;
   }
 
   /** DuckDB opens a file while it binds, and this process has the fetched inputs of other users. */
-  private void checkAccess(Query tree) {
+  private void checkAccess(Supplier<Query> tree) {
     if (environment.getRights() != null) {
-      SelectStatement.checkSandbox(tree);
+      SelectStatement.checkSandbox(tree.get());
     }
   }
 
