@@ -53,3 +53,16 @@ The upsert's gain over 0.3.0 includes a faster copy of scanned rows, which was n
 So a `MERGE` is as fast as the upsert of 0.3.0 while rewrites dominate, and takes about twice the CPU of today's upsert without them. An upsert
 writes its rows where it reads them, and exchanges only keys. A `MERGE` exchanges whole rows for its join and again for its layout, and the join
 loses their order, which costs 24% in file size.
+
+## A sort that nobody needed
+
+A profile of a `MERGE` showed "scan, sort, join". `JoinClusterer` sorted all keys of the target, because the estimate gave each source row many matches.
+That stage writes no file, so it is no longer clustered. The filter `change IS NOT NULL` is also omitted where every row meets a clause. The two were measured together,
+on 12 million rows with deletion vectors and a busy machine, by the job's profile.
+
+| Source rows | `MERGE` before, one run | After | Upsert, alternating |
+|---|---|---|---|
+| 131,000 | 1.11 s | 0.58, 0.51; 2.13 as a cluster's first job | 0.49, 0.48, 0.68 |
+| 4.3 million | 2.45 s | 1.69, 1.28, 1.47 | 1.84, 1.62, 1.75 |
+
+The keys followed the order of the table's files, so the join needed no exchange. With scattered keys a `MERGE` still exchanges whole rows; that was not measured again.

@@ -13,7 +13,7 @@ whether a cell was quoted, take no byte range, and can return other rows from a 
 | DuckDB reads text, and SQL patterns check each value | 64 MB/s before any rule for totals. A second pass is still needed for boundaries and line numbers |
 | Java checks and respells rows, and the query reads them with `read_csv` | DuckDB's part runs at 230 to 300 MB/s. But it estimates 42 rows for any file, and every batch would parse a broadcast again |
 | The same, but DuckDB converts chunks of 32 MB to local Parquet (chosen) | DuckDB's part runs at 160 MB/s. Nothing after the fetch knows about text |
-| Java writes Parquet pages itself | Not built. It would save most of DuckDB's 30% of the CPU time, and needs an encoder for nested JSON |
+| Java writes Parquet pages itself | Built later for CSV; see [csv-into-pages.md](csv-into-pages.md). It would save most of DuckDB's 30% of the CPU time, and needs an encoder for nested JSON |
 
 So Java still finds the cells, with the automaton that splitting needs anyway, and DuckDB parses their values. FastCSV is gone: it allocates
 every cell, and reports no byte offsets. Jackson tokenizes JSON, and nested numbers reach DuckDB as strings, which it casts exactly.

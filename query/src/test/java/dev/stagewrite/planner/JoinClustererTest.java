@@ -3,10 +3,12 @@ package dev.stagewrite.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,5 +55,21 @@ class JoinClustererTest {
             fixture.createRequest(sql).withBatchSizeBytes(30_000L).withBroadcastLimitBytes(0L), 1);
     assertThat(plan.stages().stream().anyMatch(stage -> stage.sql().contains("ORDER BY")))
         .isEqualTo(expectsSort);
+  }
+
+  @Test
+  void leavesTheJoinOfAMergeUnsorted() {
+    ChangedTable table =
+        new ChangedTable(
+            fixture, directory, "SELECT *, '' AS note FROM scattered", request -> request);
+    QueryRequest merge =
+        table
+            .createStatement(
+                "MERGE INTO stagewrite_target t USING parents s ON t.id = s.id WHEN MATCHED THEN UPDATE SET note = s.note")
+            .withBatchSizeBytes(30_000L)
+            .withBroadcastLimitBytes(0L);
+
+    assertThat(new QueryPlanner(table.getTable().getEnvironment()).explainQuery(merge).stages())
+        .noneMatch(stage -> stage.description().contains("sort,"));
   }
 }
