@@ -42,18 +42,20 @@ The early compiler alone, in a series of eight queries without a rotation of the
 The coordinator keeps its second compiler, although the last row is the fastest. Only that compiler has the intrinsics for SHA-256 and AES, and a coordinator also plans
 250,000 files and serves 600 workers, which was not measured without it.
 
-With the early compiler, a cold `run` without a cluster took 2.2 to 2.6 s on two cores, against 1.9 to 2.1 s. So that command does not have it.
+With the early compiler, a cold `run` without a cluster took 2.2 to 2.6 s on two cores, against 1.9 to 2.1 s. So that command does not have it. Starting a cluster on two cores and running one job took
+26.9 and 30.2 s with it and the further samples, against 26.0 and 27.4 s.
 
 Sample jobs on the real cluster would warm every process and the S3 client. They were rejected, because they would write to the user's store and appear in the metrics.
 
-## Fewer requests in sequence
+## Fewer steps in sequence
 
 | Change | Removed from the critical path | Test |
 |---|---|---|
 | The age of the file checks counts from the first published batch, not from the job's start | A read of the manifests and a second HEAD of each file: 5 ms in the trace, for every job that wrote fewer than ten files a second | `DelayedCommitTest` |
 | Unused steps for hot keys get their records beside the consumer's | One PUT for each step: 6 ms for one step in the trace | `StageBarrierTest` |
+| An engine remembers the last text that it parsed | Three of the four parses of the user's query: 3.6 ms in the trace | `EngineTest` |
 
-Both are below the noise of a timed run.
+All are below the noise of a timed run.
 
 ## What failed
 

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
@@ -54,6 +55,7 @@ public final class Engine implements AutoCloseable {
   private volatile boolean isCancelled;
   private boolean isClosed;
   private @Nullable Set<String> optimizers;
+  private Map.@Nullable Entry<String, String> lastConstant;
 
   /** Converts the current row of a result. */
   @FunctionalInterface
@@ -218,6 +220,17 @@ public final class Engine implements AutoCloseable {
     } catch (SQLException e) {
       throw toException(e);
     }
+  }
+
+  /**
+   * Returns the one value of {@code sql}, which must depend on nothing but its text. It does not
+   * run again if the previous call had the same text.
+   */
+  public String queryConstant(String sql) {
+    if (lastConstant == null || !lastConstant.getKey().equals(sql)) {
+      lastConstant = Map.entry(sql, query(sql, row -> row.getString(1)).get(0));
+    }
+    return lastConstant.getValue();
   }
 
   /** Returns the columns of a query without running it. */

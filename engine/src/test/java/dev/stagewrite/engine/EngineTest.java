@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,17 @@ class EngineTest {
           "COPY (SELECT 1) TO " + Sql.quoteLiteral(engine.getDirectory().resolve("new.csv")));
     }
     assertThat(root.toFile().list()).containsExactly("outside.csv");
+  }
+
+  @Test
+  void runsRepeatedConstantQueryOnce() {
+    try (Engine engine = new Engine(root, 1)) {
+      engine.execute("CREATE SEQUENCE executions");
+      String sql = "SELECT nextval('executions')::VARCHAR";
+
+      assertThat(Stream.of(sql, sql, "SELECT 'other'", sql).map(engine::queryConstant))
+          .containsExactly("1", "1", "other", "2");
+    }
   }
 
   @Test

@@ -69,6 +69,6 @@ public final class SqlParser {
   private static JsonNode serializeSql(Engine engine, String sql) {
     String call =
         "SELECT json_serialize_sql(" + Sql.quoteLiteral(sql) + ", skip_default := true)::VARCHAR";
-    return JsonObject.parseText(engine.query(call, row -> row.getString(1)).get(0));
+    return JsonObject.parseText(engine.queryConstant(call));
   }
 }
