@@ -40,7 +40,7 @@ These were judged from profiles, so their gains are estimates.
 | Copy dictionary pages and repack their ids | zstd takes 9.3 of the remaining 17.8 s, mostly on PLAIN pages, which this would not change. It might save 3 s more. But the encoder's own choices make files 14% smaller than this input, so the size would depend on the input's writer. Removing deleted values from a dictionary needs a second pass |
 | Heap arrays in place of native vectors | It saves about 0.7 s of copies, and needs a second input path in the encoder and in the exchange writer |
 | Encode one column at a time, for the cache | About 2 s, and only for unpartitioned tables |
-| Aggregate on dictionary ids in Java | DuckDB's aggregate takes 0.44 of the 1.9 s of `top_customers`, so a kernel cannot gain 20% there. The other aggregates of the suite have expressions, which would need a second engine |
+| Aggregate on dictionary ids in Java | DuckDB's aggregate takes 0.44 of the 1.9 s of `top_customers`, so a kernel cannot gain 20% there. The other aggregates of the suite have expressions, which would need a second engine. This estimate was wrong: see [aggregated-scan.md](aggregated-scan.md) |
 | Divide a lone row group by rows | DuckDB writes a column chunk as one page, so each part would decompress all of it. That is 40% of the stage in TPC-H query 10 |
 | Shorter loops in the encoder | Outside zstd, no function has 3% of any query |
 

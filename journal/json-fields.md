@@ -20,6 +20,24 @@ The job's CPU seconds are medians of three alternating runs at scale 0.2, on a l
 
 I had expected 30 ns. Copying a text to the heap alone took 8 to 14 ns, and the rest is spread over short loops with bounds checks.
 
-## Decision
+## Why the function was removed
 
 A gain of 5% on a query that does little else does not pay for a second JSON parser. The code is in "Read JSON fields without DuckDB's parser" (06fda050), and the next commit removed it.
+
+## Decision: filter in the scan
+
+The function still had every text validated and copied into a vector, with the row's other columns. A filter needs none of that for the rows that it drops, and needs no exact answer.
+
+So the scan now tests a field while the text is in the page, and drops a row only if DuckDB is sure to reject it without an error. Jackson parses one text of each structure, and its keys and punctuation become a
+template. Later texts are compared with that template eight bytes at a time, and only their scalars are validated. Any other text goes to DuckDB, which also repeats the test on the rows that pass.
+A filter that drops less than a third of a block pauses for 15 blocks.
+
+| `temperature_alerts`, 8 slots on 8 idle vCPUs, five alternating runs | CPU s | Wall s |
+|---|---|---|
+| DuckDB parses every text | 9.49 (8.67 to 10.41) | 1.57 |
+| The scan filters | 7.23 (6.98 to 7.66) | 1.19 |
+| The same, with a JVM option that inlines the matcher's methods (not adopted) | 6.61 (6.21 to 6.81) | 1.07 |
+
+The second build also had other changes of the same hour. With only this one, on four slots of a loaded machine, three runs took 7.75 (7.03 to 7.90) and 5.88 (5.87 to 6.56) CPU s.
+
+In a profile, the filter takes 38 ns for a text, where I had expected 15. zstd takes 1.9 of the worker's remaining 4.8 s, and the filter 1.4 s. A query that extracts a field without a filter gains nothing.

@@ -102,6 +102,7 @@ class AggregatedScanTest {
         "SELECT count(*) AS n, sum(price) AS s, avg(price) AS a, count_if(flag)::BIGINT AS c FROM e WHERE quantity * small = 9973",
         "SELECT avg(rate::DECIMAL(5, 2)) AS a, avg(price::DECIMAL(38, 4)) AS b, avg(small) AS c FROM e",
         "SELECT approx_count_distinct(quantity) AS n, max(day + 3) AS d, sum(moment::DATE - day)::BIGINT AS s FROM e",
+        "SELECT date_trunc('hour', moment) AS h, flag, count(*) AS n FROM e WHERE id >= 48000 GROUP BY ALL",
         "SELECT count(DISTINCT tiny) AS n FROM e"
       })
   void aggregatesInScan(String sql) {
@@ -152,6 +153,27 @@ class AggregatedScanTest {
               .withTimeZone("Asia/Kolkata"));
     } finally {
       fixture.executeSql("SET TimeZone = 'UTC'");
+    }
+  }
+
+  @Test
+  void truncatesTimestampsOfRemoteYears() {
+    fixture.addInput(
+        "remote",
+        """
+        SELECT make_timestamp([-70000000000000000, -62135596800000000, -12219292800000000, 0, 300000000000000000][1 + range // 4000]
+          + (range % 4000 - 2000) * 60000001) AS local_time, local_time::TIMESTAMPTZ AS moment FROM range(20000)""",
+        5);
+
+    for (String column : List.of("local_time", "moment")) {
+      for (String key :
+          List.of("%s::DATE", "year(%s)", "date_trunc('week', %s)", "date_trunc('hour', %s)")) {
+        assertThat(
+                runQuery(
+                    "SELECT (%s)::VARCHAR AS k, count(*) AS n FROM remote GROUP BY k"
+                        .formatted(key.formatted(column))))
+            .contains(ScanReader.AGGREGATED);
+      }
     }
   }
 
@@ -281,6 +303,8 @@ class AggregatedScanTest {
           "rate",
           "moment::DATE",
           "year(moment)",
+          "hour(moment + INTERVAL 90 MINUTE)",
+          "isodow(local_time)",
           "date_trunc('day', local_time)",
           createCondition(1));
     }

@@ -25,7 +25,8 @@ public record ScanTerm(
   /** The most digits of a decimal that is one word. */
   public static final int MAXIMUM_PRECISION = 18;
 
-  public static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
+  public static final long MICROSECONDS_PER_HOUR = 3_600_000_000L;
+  public static final long MICROSECONDS_PER_DAY = 24 * MICROSECONDS_PER_HOUR;
 
   /** The operators treat NULL as SQL does. */
   public enum Operator {
@@ -38,6 +39,8 @@ public record ScanTerm(
     MULTIPLY,
     /** The date of a timestamp, in UTC. */
     DAY,
+    /** The whole hours of a timestamp since 1970. */
+    HOUR,
     COALESCE,
     LESS,
     EQUAL,

@@ -1,6 +1,7 @@
 package dev.stagewrite.parquet.scan;
 
 import static dev.stagewrite.parquet.scan.ScanTerm.MICROSECONDS_PER_DAY;
+import static dev.stagewrite.parquet.scan.ScanTerm.MICROSECONDS_PER_HOUR;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -146,10 +147,8 @@ final class TermVector {
       case ADD -> setBounds(left.minimum + right.minimum, left.maximum + right.maximum);
       case SUBTRACT -> setBounds(left.minimum - right.maximum, left.maximum - right.minimum);
       case MULTIPLY -> computeProductBounds();
-      case DAY ->
-          setBounds(
-              Math.floorDiv(left.minimum, MICROSECONDS_PER_DAY),
-              Math.floorDiv(left.maximum, MICROSECONDS_PER_DAY));
+      case DAY -> divideBounds(MICROSECONDS_PER_DAY);
+      case HOUR -> divideBounds(MICROSECONDS_PER_HOUR);
       case COALESCE ->
           setBounds(Math.min(left.minimum, right.minimum), Math.max(left.maximum, right.maximum));
       case LESS ->
@@ -161,6 +160,10 @@ final class TermVector {
       case NOT -> setBounds(1 - left.maximum, 1 - left.minimum);
       case AND -> setBounds(left.minimum & right.minimum, left.maximum & right.maximum);
     }
+  }
+
+  private void divideBounds(long divisor) {
+    setBounds(Math.floorDiv(left.minimum, divisor), Math.floorDiv(left.maximum, divisor));
   }
 
   private void computeProductBounds() throws ValueRangeException {
@@ -215,6 +218,7 @@ final class TermVector {
       case ADD -> WordLoops.addWords(left.getValues(), right.getValues(), buffer, count);
       case SUBTRACT -> WordLoops.subtractWords(left.getValues(), right.getValues(), buffer, count);
       case MULTIPLY -> WordLoops.multiplyWords(left.getValues(), right.getValues(), buffer, count);
+      case HOUR -> WordLoops.convertToHours(left.getValues(), minimum, buffer, count);
       case DAY -> WordLoops.convertToDays(left.getValues(), minimum, buffer, count);
       case COALESCE ->
           WordLoops.coalesceWords(

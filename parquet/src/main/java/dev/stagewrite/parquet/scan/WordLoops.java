@@ -1,6 +1,7 @@
 package dev.stagewrite.parquet.scan;
 
 import static dev.stagewrite.parquet.scan.ScanTerm.MICROSECONDS_PER_DAY;
+import static dev.stagewrite.parquet.scan.ScanTerm.MICROSECONDS_PER_HOUR;
 
 /**
  * Loops over the words of a block. Each is a method of its own without a branch, so that the
@@ -103,6 +104,14 @@ final class WordLoops {
     long origin = firstDay * MICROSECONDS_PER_DAY;
     for (int index = 0; index < count; index++) {
       target[index] = firstDay + (timestamps[index] - origin) / MICROSECONDS_PER_DAY;
+    }
+  }
+
+  /** As {@link #convertToDays}. The compiler turns only a division by a constant into a product. */
+  static void convertToHours(long[] timestamps, long firstHour, long[] target, int count) {
+    long origin = firstHour * MICROSECONDS_PER_HOUR;
+    for (int index = 0; index < count; index++) {
+      target[index] = firstHour + (timestamps[index] - origin) / MICROSECONDS_PER_HOUR;
     }
   }
 

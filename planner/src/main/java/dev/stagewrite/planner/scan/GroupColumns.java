@@ -24,12 +24,9 @@ import java.util.Set;
 
 /** Collects the conditions, keys and measures of a {@link ScanAggregation}. */
 final class GroupColumns {
-  /** The functions of a timestamp that depend only on its date. */
-  private static final String[] DATE_FIELD_FUNCTIONS = {
-    "year", "quarter", "month", "week", "day", "dayofweek", "isodow", "dayofyear"
-  };
-
-  private static final Set<String> DATE_UNITS = Set.of("day", "week", "month", "quarter", "year");
+  /** The fields and units of a timestamp that depend only on its date. */
+  private static final Set<String> DATE_PARTS =
+      Set.of("year", "quarter", "month", "week", "day", "dayofweek", "isodow", "dayofyear");
 
   /** The files of a nightly input each have a few days. With many, the scan returns single rows. */
   private static final int ESTIMATED_DAY_COUNT = 4;
@@ -69,7 +66,7 @@ final class GroupColumns {
     if (term.type().equals(SqlType.BOOLEAN)) {
       return 2;
     } else if (term.column() == null) {
-      return ESTIMATED_DAY_COUNT;
+      return ESTIMATED_DAY_COUNT * (term.operator() == ScanTerm.Operator.HOUR ? 24L : 1L);
     }
     ValueRange range = estimate.getColumn(term.column()).range();
     return term.hasIntegerValues()
@@ -122,34 +119,38 @@ final class GroupColumns {
     }.mapChild(tree);
   }
 
-  /** Passes midnight to a function that ignores the time of day. */
+  /** Passes the start of its day or hour to a function that ignores the rest of a timestamp. */
   private Optional<SqlExpression> truncateOperand(SqlExpression node, TermTranslator translator) {
-    if (!(node instanceof Call call) || !ignoresTimeOfDay(call)) {
+    if (!(node instanceof Call call)) {
       return Optional.empty();
     }
     int index = call.arguments().size() - 1;
+    String part =
+        index == 1 && call.isCall("date_trunc", "datetrunc")
+            ? Constants.findLiteral(call.getOperand(0)).orElse("").toLowerCase(Locale.ROOT)
+            : index == 0 ? call.getName() : "";
+    if (!part.equals("hour") && !DATE_PARTS.contains(part)) {
+      return Optional.empty();
+    }
     return translator
         .findIntegerTerm(call.getOperand(index))
-        .flatMap(translator::findDay)
-        .map(
-            day ->
-                call.withOperand(
-                    index,
-                    factory.parseExpression(
-                        (day.operands().get(0).type().equals(SqlType.TIMESTAMP)
-                                ? "CAST(%s AS TIMESTAMP)"
-                                : "CAST(make_timestamptz(epoch_us(%s)) AS TIMESTAMPTZ)")
-                            .formatted(addKey(day)))));
+        .filter(time -> translator.hasFixedDays(time.type()))
+        .map(time -> call.withOperand(index, truncateTimestamp(time, part.equals("hour"))));
   }
 
-  private static boolean ignoresTimeOfDay(Call call) {
-    return call.arguments().size() == 1
-        ? call.isCall(DATE_FIELD_FUNCTIONS)
-        : call.arguments().size() == 2
-            && call.isCall("date_trunc", "datetrunc")
-            && Constants.findLiteral(call.getOperand(0))
-                .filter(unit -> DATE_UNITS.contains(unit.toLowerCase(Locale.ROOT)))
-                .isPresent();
+  private SqlExpression truncateTimestamp(ScanTerm time, boolean keepsHour) {
+    String microsecondsSql =
+        keepsHour
+            ? addKey(ScanTerm.of(ScanTerm.Operator.HOUR, SqlType.BIGINT, time))
+                + " * "
+                + ScanTerm.MICROSECONDS_PER_HOUR
+            : "epoch_us(" + addKey(ScanTerm.of(ScanTerm.Operator.DAY, SqlType.DATE, time)) + ")";
+    // UtcRewriter recognizes an instant by its cast.
+    return factory.parseExpression(
+        (time.type().equals(SqlType.TIMESTAMP)
+                ? "make_timestamp(%s)"
+                : "CAST(make_timestamptz(%s) AS TIMESTAMPTZ)")
+            .formatted(microsecondsSql));
   }
 
   ScanAggregation toAggregation() {

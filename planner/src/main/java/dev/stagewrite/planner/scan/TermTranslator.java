@@ -57,12 +57,15 @@ final class TermTranslator {
   }
 
   /** Returns the date of {@code timestamp}, if that does not depend on a time zone. */
-  Optional<ScanTerm> findDay(ScanTerm timestamp) {
+  private Optional<ScanTerm> findDay(ScanTerm timestamp) {
     return Optional.of(ScanTerm.of(Operator.DAY, SqlType.DATE, timestamp))
         .filter(day -> hasFixedDays(timestamp.type()));
   }
 
-  private boolean hasFixedDays(SqlType type) {
+  /**
+   * Returns whether {@code type} is a timestamp whose days all have 24 hours, from midnight UTC.
+   */
+  boolean hasFixedDays(SqlType type) {
     return type.equals(SqlType.TIMESTAMP) || (isUtc && type.equals(SqlType.TIMESTAMPTZ));
   }
 
