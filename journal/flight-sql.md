@@ -27,3 +27,16 @@ The JDBC driver 19 stores a value in the vector that the server declared. Its so
 into a vector of any unit, which would make a timestamp 1,000 times too small. So the server declares 64-bit integers and milliseconds. Declaring every parameter a
 string fails, because the driver then refuses `setInt`. DuckDB infers the types over empty tables. It stops at the first parameter without a type, so the server
 fixes that one as a string and binds again.
+
+## A small query's time
+
+The driver prepares every query, so each was planned twice and started two engines. Starting and closing those had 17 of 41 stack samples. These are medians
+of a warm sum over 10,000 rows, on a local cluster with 8 cores.
+
+| Step | Idle, ms | While a job uses every core, ms |
+|---|---|---|
+| First version, on a busy machine | 230 | Not measured |
+| A spare engine starts ahead of the query, and the used one closes after it | 130 | 295 |
+| The prepared statement is also described on the planning engine | 115 | 250 |
+
+In the last run, 6 of 35 queries beside the job still took over 300 ms. Four of those were among the first five, in a client that had just started.
