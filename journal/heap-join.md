@@ -19,7 +19,7 @@ The plan keeps its SQL. A hint has the same query over a view of the joined rows
 contains the original. So a later step that rewrites the SQL turns the hint off, and cannot make it stale. A pass whose build side
 exceeds the heap's share, or that has a list, is joined by DuckDB.
 
-The deduplication needs no other SQL. The reader drops rows whose key is unique, and the same aggregate and semi-join see the rest.
+At first the deduplication needed no other SQL. The reader dropped rows whose key is unique, and the same aggregate and semi-join saw the rest.
 
 ## Results
 
@@ -32,3 +32,27 @@ build also had a faster scan, so the table has the compute time of the stage tha
 | `events_with_shipments` | 15.9 to 7.5 | 28.0 (25.8 to 29.8) to 17.2 (15.7 to 17.5) |
 | `carrier_on_time_rate` | 1.4 to 1.0 | 5.7 to 6.6, as the first job of new processes |
 | `deduplicate_events` | 7.6 to 3.9 | Not separable |
+
+## Large partitions
+
+In a run of 108 GB on 64 workers, ranking 20 GB of keys took longer than scanning them. A partition had 6.6 million rows, so each
+batch first [refined](refined-partitions.md) it into passes of 100,000. Four partitions of 25 million events reproduced that on one
+machine. A third of the stage was the refinement, and a fifth was two statements that each pass prepared.
+
+- **Repeated keys stream.** Two Bloom filters of 3 bytes a row replace the decoded rows and their hash table, the keys are read
+  twice, and the query loses its aggregate and semi-join. A pass may have 20 million rows.
+- **The first filter was slower** than the table on `deduplicate_events`: 2.6 CPU s against 2.2, of which 1.1 were insertions, since
+  it scattered clustered keys. Consecutive keys now share words, and a separate loop loads the words first.
+- **A join is not refined** if its build side fits the heap and no other operator of the stage holds rows. Its gathers then miss the
+  cache (1.5 s against 0.6), which still costs less than writing both sides again.
+- **The vector of hashes** is allocated without a query, which took 1 ms for each pass.
+
+CPU seconds of the stage in one profiled run each, on a loaded machine. Every result was checked.
+
+| Stage | Before | After |
+|---|---|---|
+| Ranking, partitions of 6 million rows | 3.1 | 0.9 |
+| Join, partitions of 6 million rows | 3.1 | 2.3 |
+| Ranking of `deduplicate_events` at scale 0.2 | 2.2 | 1.9 |
+
+The guess that broadcast hash tables matter in the suite was wrong again: building them is under 1% of `monthly_statements`, and probing them 4%.

@@ -2,7 +2,6 @@ package dev.stagewrite.exchange;
 
 import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.engine.Column;
-import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.NativeFunction;
 import dev.stagewrite.engine.OwnedVectors;
 import dev.stagewrite.engine.ResultStream;
@@ -42,15 +41,13 @@ public final class HashedChunks implements ChunkSource {
   private static final long MULTIPLIER = 0xd6e8feb86659fd93L;
   private static final long NULL_HASH = 0xbf58476d1ce4e5b9L;
 
-  private final Engine engine;
   private final ExchangeSink sink;
   private final ChunkSource rows;
   private final int keyIndex;
   private final int keyBytes;
   private final long[] hashes = new long[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
 
-  private HashedChunks(Engine engine, ExchangeSink sink, ChunkSource rows) {
-    this.engine = engine;
+  private HashedChunks(ExchangeSink sink, ChunkSource rows) {
     this.sink = sink;
     this.rows = rows;
     keyIndex =
@@ -80,8 +77,8 @@ public final class HashedChunks implements ChunkSource {
    * Returns {@code rows}, which have the columns of {@code sink}, as {@link
    * ExchangeWriter#formatQuery} would.
    */
-  public static ChunkSource addHashes(Engine engine, ExchangeSink sink, ChunkSource rows) {
-    return sink.keyColumns().isEmpty() ? rows : new HashedChunks(engine, sink, rows);
+  public static ChunkSource addHashes(ExchangeSink sink, ChunkSource rows) {
+    return sink.keyColumns().isEmpty() ? rows : new HashedChunks(sink, rows);
   }
 
   @Override
@@ -92,7 +89,7 @@ public final class HashedChunks implements ChunkSource {
   @Override
   public void readChunks(ResultStream.ChunkConsumer consumer) {
     int hashIndex = sink.columns().size();
-    try (OwnedVectors owned = new OwnedVectors(engine, List.of(HASH_FIELD.type()))) {
+    try (OwnedVectors owned = OwnedVectors.ofHashes()) {
       LongBuffer data =
           NativeFunction.VECTOR_GET_DATA
               .callForBuffer(owned.getVector(0), (long) Long.BYTES * hashes.length)

@@ -64,7 +64,7 @@ class HashedChunksTest {
     try (Engine engine = new Engine(directory, 1);
         ResultStream expected = new ResultStream(engine, ExchangeWriter.formatQuery(sink, sql));
         ResultStream rows = new ResultStream(engine, sql)) {
-      assertThat(listHashes(HashedChunks.addHashes(engine, sink, rows)))
+      assertThat(listHashes(HashedChunks.addHashes(sink, rows)))
           .hasSize(6000)
           .isEqualTo(listHashes(expected));
     }

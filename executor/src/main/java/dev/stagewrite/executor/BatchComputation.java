@@ -94,7 +94,8 @@ final class BatchComputation implements AutoCloseable {
     Iterator<Strategy> strategies =
         (isDivisible && !task.readsSortRanges() ? DIVISIBLE_STRATEGIES : INDIVISIBLE_STRATEGIES)
             .iterator();
-    int minimumPassCount = isDivisible ? PassSizer.choosePassCount(task, sources) : 1;
+    int minimumPassCount =
+        isDivisible ? PassSizer.choosePassCount(task, sources, getOperatorHeapBytes()) : 1;
     Strategy strategy = strategies.next();
     boolean hasReservedDisk = false;
     while (true) {
@@ -128,6 +129,10 @@ final class BatchComputation implements AutoCloseable {
         sink = sinkFactory.get();
       }
     }
+  }
+
+  private long getOperatorHeapBytes() {
+    return memoryPool.getEncoderHeapBytes() / 3;
   }
 
   /** DuckDB reports the class of an error only as a prefix of its message. */
@@ -194,7 +199,7 @@ final class BatchComputation implements AutoCloseable {
         .forEach(scan -> Pass.checkTiling(scan.range(), passCount));
     try (HeapSource heapSource =
         engine.getSettings().threadCount() == 1
-            ? HeapSource.replaceSources(stage, orderedSources, memoryPool.getEncoderHeapBytes() / 3)
+            ? HeapSource.replaceSources(stage, orderedSources, getOperatorHeapBytes())
             : null) {
       for (int pass = 0; pass < passCount; pass++) {
         BatchQuery query = new BatchQuery(engine, pass, passCount);

@@ -89,7 +89,6 @@ final class ExchangeUpload implements BatchSink {
     if (HashedChunks.supportsSink(sink)) {
       rows =
           HashedChunks.addHashes(
-              query.getEngine().getEngine(),
               sink,
               directRows == null
                   ? query.prepareQuery(

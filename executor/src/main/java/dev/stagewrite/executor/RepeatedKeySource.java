@@ -75,6 +75,7 @@ final class RepeatedKeySource implements HeapSource {
     isUsed = true;
     query.addView(keys.viewName(), passRows.sql());
     query.addSignature(rowType);
+    query.setReplacements(keys);
     function.runWithHeapRows(rowType, blocks, rows, statements);
   }
 

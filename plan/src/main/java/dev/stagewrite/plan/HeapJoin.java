@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param columns those of the view, in order
  * @param isClustered whether the matches of each row of the smaller side should be adjacent
+ * @param isStreamed whether no other operator of the stage holds rows
  * @param replacements for each of the stage's queries, the same query over the view
  */
 public record HeapJoin(
@@ -17,6 +18,7 @@ public record HeapJoin(
     Side right,
     List<String> columns,
     boolean isClustered,
+    boolean isStreamed,
     Map<String, String> replacements)
     implements QueryReplacements {
   /**

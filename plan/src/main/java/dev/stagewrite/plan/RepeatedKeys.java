@@ -1,6 +1,7 @@
 package dev.stagewrite.plan;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,5 +9,16 @@ import org.jspecify.annotations.Nullable;
  * drop them while it decodes them.
  *
  * @param saltColumn if not null, a BIGINT. A row in which it is not 0 is always needed
+ * @param replacements the stage's queries without their own search for repeated keys
  */
-public record RepeatedKeys(String viewName, List<String> keyColumns, @Nullable String saltColumn) {}
+public record RepeatedKeys(
+    String viewName,
+    List<String> keyColumns,
+    @Nullable String saltColumn,
+    Map<String, String> replacements)
+    implements QueryReplacements {
+  /** Returns the same statement with other {@link #replacements}. */
+  public RepeatedKeys withReplacements(Map<String, String> otherReplacements) {
+    return new RepeatedKeys(viewName, keyColumns, saltColumn, otherReplacements);
+  }
+}

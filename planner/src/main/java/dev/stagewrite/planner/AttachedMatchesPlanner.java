@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Finds the last join of a {@link PositionJoinPlanner}, if it can be {@link AttachedMatches}. */
@@ -76,12 +75,7 @@ final class AttachedMatchesPlanner {
     Map<String, String> columns = new LinkedHashMap<>();
     join.listColumns().forEach(column -> columns.put(column, column));
     columns.put(join.keys().get(0).leftColumn(), join.keys().get(0).rightColumn());
-    Map<String, String> replacements = new TreeMap<>();
-    for (StageQuery query : queries) {
-      replacements.put(
-          printer.apply(query),
-          printer.apply(query.replaceOperator(join, new Scan(VIEW_NAME, columns))));
-    }
-    return replacements;
+    return StageQuery.listReplacements(
+        queries, query -> query.replaceOperator(join, new Scan(VIEW_NAME, columns)), printer);
   }
 }

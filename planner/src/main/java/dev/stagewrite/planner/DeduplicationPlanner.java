@@ -232,7 +232,9 @@ final class DeduplicationPlanner {
   private static void allowDroppingUniqueKeys(
       Subplan exchanged, Window window, @Nullable String salt) {
     Source.StageResult source = (Source.StageResult) exchanged.sources().get(0);
-    source.producer().setRepeatedKeys(new RepeatedKeys(source.viewName(), window.keys(), salt));
+    source
+        .producer()
+        .setRepeatedKeys(new RepeatedKeys(source.viewName(), window.keys(), salt, Map.of()));
   }
 
   private Operator filterExchangedByRank(Window window, Operator rows, boolean selectsOutranked) {
@@ -274,6 +276,23 @@ final class DeduplicationPlanner {
             List.of(),
             null),
         true);
+  }
+
+  /** Returns {@code query} without the semi-joins that only drop the rows of unique keys. */
+  static StageQuery removeRepeatSearch(PlanningContext context, StageQuery query) {
+    StageQuery result = query;
+    for (Operator operator : query.relation().operator().streamOperators().toList()) {
+      RankFilter filter = context.rankFilters().get(operator);
+      if (filter != null && filter.selectsOutranked()) {
+        Window window = filter.window();
+        result =
+            result.replaceOperator(
+                operator,
+                Project.keepColumns(
+                    filterByRank(window, window.input(), true), operator.listColumns()));
+      }
+    }
+    return result;
   }
 
   private static Operator filterByRank(Window window, Operator rows, boolean selectsOutranked) {

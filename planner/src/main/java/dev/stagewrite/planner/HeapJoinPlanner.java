@@ -121,6 +121,18 @@ record HeapJoinPlanner(Join join, Input left, Input right) {
             createSide(false, rightKey.get(), columns),
             columns,
             left.isSorted() || right.isSorted(),
+            queries.get(0).relation().order().isEmpty()
+                && queries
+                    .get(0)
+                    .relation()
+                    .operator()
+                    .streamOperators()
+                    .allMatch(
+                        operator ->
+                            operator.equals(join)
+                                || operator instanceof Scan
+                                || operator instanceof Filter
+                                || operator instanceof Project),
             replacements));
   }
 

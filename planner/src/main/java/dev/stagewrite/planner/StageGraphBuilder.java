@@ -388,11 +388,12 @@ final class StageGraphBuilder {
                 HeapJoinPlanner.findJoin(subplan)
                     .flatMap(join -> join.createHint(queries, this::getSink, printer))
                     .orElse(null),
-                findRepeatedKeys(subplan),
+                findRepeatedKeys(subplan, queries, printer),
                 AttachedMatchesPlanner.findHint(subplan, queries, printer).orElse(null))));
   }
 
-  private static @Nullable RepeatedKeys findRepeatedKeys(Subplan subplan) {
+  private @Nullable RepeatedKeys findRepeatedKeys(
+      Subplan subplan, List<StageQuery> queries, Function<StageQuery, String> printer) {
     return subplan.sources().stream()
         .flatMap(
             source ->
@@ -402,6 +403,13 @@ final class StageGraphBuilder {
                         : null))
         .filter(keys -> JoinFilterPlanner.listViews(subplan.root()).contains(keys.viewName()))
         .findFirst()
+        .map(
+            keys ->
+                keys.withReplacements(
+                    StageQuery.listReplacements(
+                        queries,
+                        query -> DeduplicationPlanner.removeRepeatSearch(context, query),
+                        printer)))
         .orElse(null);
   }
 

@@ -1,5 +1,6 @@
 package dev.stagewrite.planner;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.job.JobDefinition;
@@ -8,6 +9,7 @@ import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.SizingSettings;
+import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -137,6 +139,16 @@ class DeduplicationTest {
 
     assertThat(fixture.runAndCompare(fixture.createRequest(sql), 5).stages().get(1).sql())
         .contains("arg_min");
+  }
+
+  @Test
+  void batchThatDropsUniqueKeysNeedsNoSemiJoin() {
+    StagePlan ranking =
+        QueryPlan.of(fixture.openJob(fixture.createRequest("FROM e" + LATEST))).stages().get(1);
+
+    assertThat(ranking.sql()).contains("SEMI");
+    assertThat(requireNonNull(ranking.hints().repeatedKeys()).replaceQuery(ranking.sql()))
+        .doesNotContain("SEMI");
   }
 
   @Test

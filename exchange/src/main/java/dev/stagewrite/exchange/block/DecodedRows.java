@@ -5,12 +5,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive blocks on the heap, from which any rows can be copied to vectors. */
 final class DecodedRows implements AutoCloseable {
   /** The heap that an operator needs for each row beside its values, such as a {@link KeyTable}. */
-  private static final int INDEX_BYTES = 28;
+  static final int INDEX_BYTES = 28;
 
   private final List<ColumnBuffer> columns;
   private final List<ColumnBuffer> chunkColumns;
@@ -18,9 +19,16 @@ final class DecodedRows implements AutoCloseable {
   private final BlockOutput block = new BlockOutput();
   private final int[] presentRows = new int[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
   private final int[] positions = new int[BlockWriter.MAXIMUM_BLOCK_ROW_COUNT];
+  private final IntPredicate isDecoded;
   private int rowCount;
 
   DecodedRows(RowType rowType) {
+    this(rowType, index -> true);
+  }
+
+  /** Skips the columns whose index fails {@code isDecoded}. */
+  DecodedRows(RowType rowType, IntPredicate isDecoded) {
+    this.isDecoded = isDecoded;
     columns = rowType.createBuffers();
     chunkColumns = rowType.createBuffers();
   }
@@ -28,6 +36,10 @@ final class DecodedRows implements AutoCloseable {
   /** Copies of a list could exhaust the heap, whereas those of a string share its bytes. */
   static boolean supportsType(RowType rowType) {
     return rowType.getLayouts().stream().noneMatch(VectorLayout::containsList);
+  }
+
+  static long estimateMinimumBytes(BlockFile file, int columnCount) {
+    return file.countRows() * (INDEX_BYTES + (long) Long.BYTES * columnCount);
   }
 
   int getRowCount() {
@@ -47,10 +59,14 @@ final class DecodedRows implements AutoCloseable {
       BlockInput input = new BlockInput(block.getBytes(), 0);
       rowCount += blockRowCount;
       sizeBytes = (long) INDEX_BYTES * rowCount;
-      for (ColumnBuffer column : columns) {
-        input.readVarint();
-        column.decodeRows(input, blockRowCount, context);
-        sizeBytes += column.getSizeBytes();
+      for (int index = 0; index < columns.size(); index++) {
+        int length = (int) input.readVarint();
+        if (isDecoded.test(index)) {
+          columns.get(index).decodeRows(input, blockRowCount, context);
+          sizeBytes += columns.get(index).getSizeBytes();
+        } else {
+          input.skipBytes(length);
+        }
       }
     }
   }
@@ -60,8 +76,7 @@ final class DecodedRows implements AutoCloseable {
    * list.
    */
   boolean loadFile(RowType rowType, BlockFile file, long limitBytes) {
-    if (!supportsType(rowType)
-        || file.countRows() * (INDEX_BYTES + (long) Long.BYTES * columns.size()) > limitBytes) {
+    if (!supportsType(rowType) || estimateMinimumBytes(file, columns.size()) > limitBytes) {
       return false;
     }
     try (BlockReader reader = new BlockReader(rowType, file, List.of(), null)) {
@@ -72,7 +87,7 @@ final class DecodedRows implements AutoCloseable {
     return rowCount == file.countRows();
   }
 
-  /** Returns the values of a column of up to 8 bytes by row. That of a NULL is undefined. */
+  /** Returns the values of a column of up to 8 bytes by row. That of a NULL is 0. */
   long[] getWords(int columnIndex) {
     FixedWidthBuffer column = (FixedWidthBuffer) columns.get(columnIndex);
     long[] values = column.getDecodedWords();
@@ -127,7 +142,7 @@ final class DecodedRows implements AutoCloseable {
         int count = Math.min(chunkRows.length, selectedCount - position);
         System.arraycopy(selectedRows, position, chunkRows, 0, count);
         position += count;
-        for (int index = 0; index < projection.size(); index++) {
+        for (int index = 0; count > 0 && index < projection.size(); index++) {
           fillVector(projection.get(index), chunkRows, count, false, vectors.apply(index));
         }
         return count;

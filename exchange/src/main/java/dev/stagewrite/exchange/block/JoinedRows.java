@@ -63,6 +63,11 @@ public final class JoinedRows extends HeapRows {
     buildRows = new DecodedRows(build.rowType());
   }
 
+  /** Returns about the heap that a build side needs. Its stored size stands for its strings. */
+  public static long estimateHeapBytes(BlockFile buildFile, int columnCount) {
+    return DecodedRows.estimateMinimumBytes(buildFile, columnCount) + buildFile.sumSizeBytes();
+  }
+
   /** Replaces the inputs, and returns false if DuckDB must join them, because it can spill. */
   public boolean loadRows(BlockFile newProbeFile, BlockFile buildFile, List<Column> newColumns) {
     if (!DecodedRows.supportsType(probe.rowType())

@@ -31,7 +31,9 @@ public final class NumberedRows extends HeapRows {
    */
   public Optional<BitSet> loadRows(
       BlockFile file, int splitId, int splitRowCount, long limitBytes) {
-    if (!rows.loadFile(rowType, file, Math.min(limitBytes, Integer.MAX_VALUE / 4))) {
+    // The order takes one integer for each row, and there is no hash table.
+    long unusedBytes = (DecodedRows.INDEX_BYTES - Integer.BYTES) * file.countRows();
+    if (!rows.loadFile(rowType, file, Math.min(limitBytes + unusedBytes, Integer.MAX_VALUE / 4))) {
       return Optional.empty();
     }
     long[] splitIds = rows.getWords(splitIdIndex);
