@@ -16,7 +16,7 @@ A deduplication's last stage had more to lose. Beside 10.5 CPU s in zstd, it spe
 ## Decision
 
 `ColumnScan` gives the encoder the decoders' own arrays, and the encoder takes one page of one column at a time, in a buffer that all columns share. Encodings are chosen as
-before, from the kept values alone, so no deleted value reaches a dictionary. Partitioned tables keep the vectors. So do rows that may be so large that a page of each
+before, from the kept values alone, so no deleted value reaches a dictionary. A batch with several partitions keeps the vectors; a pass over the partitions' source columns finds that out. So do rows that may be so large that a page of each
 column could overshoot a row group.
 
 | `deduplicate_events`, two alternating runs with 4 slots | Before | After |
@@ -24,6 +24,15 @@ column could overshoot a row group.
 | CPU s of the job | 28.9, 29.2 | 24.9, 25.7 |
 | Java in the last stage, CPU s; one profile | 7.6 | 5.4 |
 | Output, MB | 944.6 | 944.3 |
+
+A later build ran with and without this path on 8 reserved vCPUs. These are medians and ranges of five alternating runs with 8 slots, and every result was checked.
+
+| Query | Vectors, CPU s | Columns, CPU s | Vectors, wall s | Columns, wall s |
+|---|---|---|---|---|
+| `deduplicate_events`, partitioned by `ingest_date` | 31.0 (29.7 to 32.4) | 27.3 (25.4 to 28.1) | 4.91 (4.52 to 5.37) | 4.21 (4.04 to 4.53) |
+| `upsert_with_union` | 32.2 (30.3 to 34.5) | 28.5 (27.4 to 32.8) | 5.13 (4.87 to 5.52) | 4.59 (4.51 to 5.24) |
+
+On the loaded cores, three runs of the first query gained only 4%. With 4 slots each of its batches has two partitions, and it gained nothing.
 
 ## What failed
 

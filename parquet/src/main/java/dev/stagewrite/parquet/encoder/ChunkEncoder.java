@@ -2,6 +2,7 @@ package dev.stagewrite.parquet.encoder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.engine.ColumnSource;
 import dev.stagewrite.engine.RowSlices;
 import dev.stagewrite.engine.type.SqlType;
@@ -13,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -99,24 +101,33 @@ public final class ChunkEncoder implements AutoCloseable {
   }
 
   /**
-   * Writes all rows of {@code source}, one page of a column at a time. Returns false, and reads no
-   * row, if the rows need partitioning, or if a page of each column could overshoot a row group.
+   * Writes all of {@code source}. It takes one page of a column at a time if {@code source} allows
+   * that, its rows have one partition, and a page of each column cannot overshoot a row group.
    */
-  public boolean writeColumns(ColumnSource source) {
-    if (copier != null
-        || !options.spec().fields().isEmpty()
-        || source.estimateRowBytes() * choosePageEntryCount()
-            > Math.min(options.targetFileSizeBytes() / 4, MAXIMUM_COLUMN_SLICE_BYTES)) {
-      return false;
+  void writeSource(ChunkSource source) {
+    try (ColumnSource columns = copier == null ? source.openColumns() : null) {
+      Optional<List<@Nullable Object>> partition =
+          columns != null
+                  && columns.estimateRowBytes() * choosePageEntryCount()
+                      <= Math.min(options.targetFileSizeBytes() / 4, MAXIMUM_COLUMN_SLICE_BYTES)
+              ? partitioner.findOnlyPartition(source)
+              : Optional.empty();
+      if (partition.isPresent()) {
+        writeColumns(requireNonNull(columns), partition.get());
+        return;
+      }
     }
+    source.readChunks(this::writeChunk);
+  }
+
+  private void writeColumns(ColumnSource source, List<@Nullable Object> partition) {
     for (boolean hasRows = true; hasRows; limitMemory()) {
-      PartitionWriter writer = writers.computeIfAbsent(List.of(), this::startPartition);
+      PartitionWriter writer = writers.computeIfAbsent(partition, this::startPartition);
       retainedBytes -= writer.getRetainedBytes();
       hasRows = writer.writeSlice(readers, source);
       writer.flushFullRowGroup();
       retainedBytes += writer.getRetainedBytes();
     }
-    return true;
   }
 
   private void limitMemory() {

@@ -3,12 +3,16 @@ package dev.stagewrite.parquet.encoder;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.table.PartitionTransform;
+import dev.stagewrite.engine.ColumnSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.iceberg.PartitionField;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * value.
  */
 final class PartitionFieldReader {
+  /** Few rows, so that the search for a second value ends soon after it has found one. */
+  private static final int SLICE_ROW_COUNT = 8192;
+
   private final PartitionField field;
   private final FieldReader source;
   private final LeafColumn column;
@@ -48,18 +55,46 @@ final class PartitionFieldReader {
   }
 
   CodedValues readValues(Entries rows) {
+    source.readLeaves(rows, this::loadLeaf);
+    return transformValues();
+  }
+
+  /** Returns the partition values of all rows of {@code columns}, or at least two of them. */
+  List<@Nullable Object> findDistinctValues(ColumnSource columns) {
+    Set<@Nullable Object> distinctValues = new HashSet<>();
+    for (int rowCount;
+        distinctValues.size() < 2 && (rowCount = columns.selectSlice(SLICE_ROW_COUNT)) > 0; ) {
+      source.readSlice(
+          columns,
+          rowCount,
+          (reader, leafEntries) -> {
+            if (loadLeaf(reader, leafEntries)) {
+              CodedValues coded = transformValues();
+              int[] codes = coded.codes() == null ? new int[1] : coded.codes();
+              Arrays.stream(codes)
+                  .distinct()
+                  .forEach(code -> distinctValues.add(coded.values().get(code)));
+            }
+          });
+    }
+    return new ArrayList<>(distinctValues);
+  }
+
+  /** Returns false, and ignores the entries, if {@code reader} has another column. */
+  private boolean loadLeaf(VectorReader reader, Entries leafEntries) {
+    if (reader.getColumn().fieldId() != column.fieldId()) {
+      return false;
+    }
     values.clear();
-    source.readLeaves(
-        rows,
-        (reader, leafEntries) -> {
-          if (reader.getColumn().fieldId() == column.fieldId()) {
-            entries = leafEntries;
-            reader.readValues(leafEntries, values);
-          }
-        });
-    if (values.getCount() == rows.count() && field.transform().preservesOrder()) {
+    entries = leafEntries;
+    reader.readValues(leafEntries, values);
+    return true;
+  }
+
+  private CodedValues transformValues() {
+    if (values.getCount() == entries.count() && field.transform().preservesOrder()) {
       ColumnStatistics range = new ColumnStatistics(column);
-      range.addCounts(rows.count(), values);
+      range.addCounts(entries.count(), values);
       range.addExactBounds(values);
       if (range.hasSafeBounds()) {
         Object lowest = transform.applyTransform(requireNonNull(range.getMinimum()));

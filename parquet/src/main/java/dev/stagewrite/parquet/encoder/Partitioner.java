@@ -1,9 +1,14 @@
 package dev.stagewrite.parquet.encoder;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.engine.ChunkSource;
+import dev.stagewrite.engine.ColumnSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Conversions;
@@ -20,6 +25,24 @@ final class Partitioner {
         spec.fields().stream()
             .map(field -> new PartitionFieldReader(field, schema, readers))
             .toList();
+  }
+
+  /**
+   * Returns the partition of all rows of {@code rows}, which must have columns. It is empty if they
+   * have several, or if there is no row.
+   */
+  Optional<List<@Nullable Object>> findOnlyPartition(ChunkSource rows) {
+    List<@Nullable Object> partition = new ArrayList<>();
+    for (PartitionFieldReader field : fields) {
+      try (ColumnSource columns = requireNonNull(rows.openColumns())) {
+        List<@Nullable Object> values = field.findDistinctValues(columns);
+        if (values.size() != 1) {
+          return Optional.empty();
+        }
+        partition.add(values.get(0));
+      }
+    }
+    return Optional.of(partition);
   }
 
   /** Passes each partition that occurs in {@code rows}, with its rows in their order. */

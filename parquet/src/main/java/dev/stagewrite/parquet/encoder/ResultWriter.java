@@ -3,7 +3,6 @@ package dev.stagewrite.parquet.encoder;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.engine.ChunkSource;
-import dev.stagewrite.engine.ColumnSource;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.MemoryBudget;
 import dev.stagewrite.engine.ResultStream;
@@ -83,12 +82,7 @@ public final class ResultWriter implements AutoCloseable {
 
   /** Runs a prepared query, and adds its rows to the open files. */
   public void writeRows(ChunkSource result) {
-    try (ColumnSource columns = result.openColumns()) {
-      if (columns != null && encoder.writeColumns(columns)) {
-        return;
-      }
-    }
-    result.readChunks(encoder::writeChunk);
+    encoder.writeSource(result);
   }
 
   /** As {@link ChunkEncoder#setPageCopier}. */

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +119,12 @@ class ColumnWriteTest extends InputTestBase {
               "SELECT (stats_min_value, stats_max_value, stats_null_count)::VARCHAR FROM parquet_metadata('%s')"
                   .formatted(path),
               row -> row.getString(1)));
+      file.metrics()
+          .partition()
+          .forEach(
+              value ->
+                  digests.add(
+                      value == null ? "NULL" : Arrays.toString(ByteBuffers.toByteArray(value))));
     }
     return digests.toString();
   }
@@ -213,6 +221,34 @@ class ColumnWriteTest extends InputTestBase {
     rows.set(0, 9000);
     rows.clear(7);
     assertThat(compareWrites(listColumnNames(), rows, unused -> spec)).startsWith("[[8999 ");
+  }
+
+  @Test
+  void writesColumnsOnlyIfTheKeptRowsHaveOnePartition() throws IOException {
+    fixture.writeParquet(
+        NAME,
+        """
+        SELECT v, TIMESTAMP '2027-01-01' + to_seconds(v) AS time, NULL::INTEGER AS absent,
+          if(v = 59999, 'b', 'a') AS label, if(v = 30000, NULL, 5) AS number
+        FROM range(60000) r(v)""");
+    Function<Schema, PartitionSpec> createSpec =
+        schema ->
+            PartitionSpec.builderFor(schema)
+                .day("time")
+                .identity("absent")
+                .identity("label")
+                .bucket("number", 4)
+                .truncate("number", 2)
+                .build();
+    for (int exceptionalRow : List.of(30_000, 59_999)) {
+      BitSet rows = new BitSet();
+      rows.set(0, 59_999);
+      rows.clear(30_000);
+      assertThat(compareWrites(listColumnNames(), rows, createSpec)).startsWith("[[59998 ");
+      rows.set(exceptionalRow);
+      assertThat(writeRows(listColumnNames(), rows, createSpec, true))
+          .isEqualTo(writeRows(listColumnNames(), rows, createSpec, false));
+    }
   }
 
   @Test
