@@ -35,7 +35,8 @@ its matches by their rank in a bitmap of the row numbers, the scan decodes only 
 pairs the two. Repeated numbers, filters below the numbering, deletes and matches above the heap's share keep the hash join.
 
 The first build gained nothing. The planner of a partitioned or sorted table printed the last stage's query again, so no hint
-recognized it. That had also turned off the heap join and the UTC functions for all such tables. It now wraps the stored query.
+recognized it. That had also turned off the heap join and the UTC functions for all such tables. It now wraps the stored query,
+unless that has an ORDER BY.
 
 On 25 million events, with 6 slots on a loaded machine, the stage computed for 7.0 s in place of 8.8, and the job took 23.3 to
 24.0 CPU s in place of 23.7 to 26.5 (two alternating runs). Half of what remains is zstd, and the layout's exchange.

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The joins and deduplications that a batch computes on the heap give DuckDB's rows. */
 class HeapOperatorTest {
@@ -97,6 +98,19 @@ class HeapOperatorTest {
             .flatMap(stage -> stage.listExchanges(ReadMode.PARTITIONED).stream())
             .map(source -> (ExchangeSink) stages.get(source.producerStage()).sink())
             .anyMatch(sink -> sink.keyPeriod() > 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ORDER BY n"})
+  void joinBelowThePartitionsOfATableStaysOnTheHeap(String order) {
+    QueryRequest request =
+        fixture
+            .createRequest(
+                "SELECT n % 3 AS depot, n, note FROM events FULL JOIN parents ON scattered = parents.k"
+                    + order)
+            .withPartitionBy(List.of("depot"));
+    // A sorted result is printed again without its ORDER BY, so no hint recognizes it.
+    assertThat(runQuery(request).usesHeap()).isEqualTo(order.isEmpty());
   }
 
   static IntStream listSeeds() {

@@ -13,6 +13,7 @@ import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A join exchanges positions in place of wide rows only where that is cheaper. */
 class PositionJoinTest {
@@ -126,6 +128,31 @@ class PositionJoinTest {
             .orElseThrow();
     assertThat(readers.get(attachingIndex))
         .containsOnly(expectsSelection ? ScanReader.HEAP : ScanReader.FUNCTION);
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("stagewrite.seed-count", 4));
+  }
+
+  /** Only some splits have a row with two matches, so one job uses both ways to attach them. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void attachesRandomMatchesAsDuckDbDoes(int seed) {
+    Random random = new Random(seed * 7919L);
+    String name = "random_" + seed;
+    fixture.addInput(
+        name,
+        """
+        SELECT range * 2 %% 3401 AS k, (hash(range, %d) %% %d)::BIGINT AS maximum,
+          if(range %% 5 = 0, NULL, repeat('x', (range %% 3) * 9)) AS label
+        FROM range(%d)"""
+            .formatted(seed, 1 + random.nextInt(200), 3400 + random.nextInt(5)),
+        2);
+    String sql =
+        "SELECT n, payload, maximum, label FROM %s e %s JOIN %s r ON e.k = r.k AND weight > maximum"
+            .formatted(
+                random.nextBoolean() ? "e" : "LATEST", random.nextBoolean() ? "LEFT" : "", name);
+    assertThat(joinsPositions(fixture.runAndCompare(createRequest(sql), seed))).isTrue();
   }
 
   /** The readers may skip different rows of a scan that only the other side's bounds prune. */
