@@ -22,6 +22,7 @@ queries. The JVM interprets a method for its first 200 calls, and most of this c
 ## Measurements
 
 Six short nightly queries on 12 of the event files of scale 0.4, which gives 8 cores the load of 24. The clusters share one store node and alternate run by run.
+`undelivered_shipments` selects no rows of those files, so it is almost only fixed cost.
 Each figure is the geometric mean of the medians of three or four runs after one warm-up. Other work ran on the machine, so compare only within a series, and take 3% as noise.
 
 | Series | Variant | Wall, s | CPU, s | Planning, ms |

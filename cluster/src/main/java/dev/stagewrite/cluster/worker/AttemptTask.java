@@ -82,6 +82,13 @@ final class AttemptTask {
   }
 
   /**
+   * Keeps the attempt from starting another phase. Unlike {@link #cancelAttempt}, it never blocks.
+   */
+  synchronized void markCancelled() {
+    isCancelled = true;
+  }
+
+  /**
    * Makes the attempt fail soon. A store request is never interrupted, because other attempts may
    * share it.
    */
@@ -164,6 +171,7 @@ final class AttemptTask {
     long fetchedAtNanos = System.nanoTime();
     int uploadPermits = callInSlot(() -> computeResult(batch, fetchedAtNanos));
     try {
+      checkNotCancelled();
       while (assignment.kind() == Assignment.Kind.ZOMBIE
           && !job.getStateMachine().readState().state().hasEnded()) {
         awaitCancellably(() -> Thread.sleep(ZOMBIE_POLL_INTERVAL.toMillis()));
@@ -218,7 +226,6 @@ final class AttemptTask {
     if (uploadPermits > 0) {
       awaitCancellably(() -> resources.uploadKilobytes().acquire(uploadPermits));
     }
-    computingBatch = null;
     listener.accept(
         Event.of(
             new WorkerMessage.Computed(
@@ -228,6 +235,8 @@ final class AttemptTask {
                 System.nanoTime() - fetchedAtNanos - computeNanos,
                 batch.getSpilledBytes(),
                 batch.findScanReader().map(Enum::name).orElse(null))));
+    // A drain keeps the attempts that hold a slot or are computed, so it must be one of them.
+    computingBatch = null;
     return uploadPermits;
   }
 

@@ -89,6 +89,7 @@ final class LocalExecutor implements AttemptExecutor {
   private void cancelTask(long assignmentId) {
     AttemptTask task = tasks.get(assignmentId);
     if (task != null) {
+      task.markCancelled();
       attemptThreads.execute(task::cancelAttempt);
     }
   }
