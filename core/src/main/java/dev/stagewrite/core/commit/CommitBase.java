@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param openState read before {@code head}
  * @param head null if the table does not exist
  * @param parentManifests the live manifests of the current version; empty without {@link
- *     #getParent}
+ *     TableChange#findParent}
  * @param deleteManifests the live delete manifests that the new version inherits
  */
 record CommitBase(
@@ -66,7 +66,7 @@ record CommitBase(
       }
       reconciler.checkUnpublished(head, job.getPlan().baseVersion());
     }
-    Snapshot parent = getParent(job, head);
+    Snapshot parent = head == null ? null : TableChange.of(job).findParent(head);
     Map<Boolean, List<ManifestDescriptor>> manifests =
         Stream.ofNullable(parent)
             .flatMap(
@@ -81,16 +81,6 @@ record CommitBase(
             ? List.of()
             : requireNonNull(manifests.get(true)),
         new ManifestMerger(job));
-  }
-
-  /**
-   * Returns the parent of a job's snapshot. Only in a catalog does a full overwrite have one (rule
-   * 20).
-   */
-  static @Nullable Snapshot getParent(Job job, @Nullable TableHead head) {
-    return head == null || (job.getPlan().mode() == WriteMode.OVERWRITE && !head.isInCatalog())
-        ? null
-        : head.metadata().currentSnapshot();
   }
 
   /** Returns the current version, or 0 if the table does not exist. */

@@ -8,7 +8,6 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.TableUpgrader;
 import dev.stagewrite.core.job.WriteMode;
@@ -60,6 +59,7 @@ public final class Committer {
 
   private final Job job;
   private final Table table;
+  private final TableChange change;
   private final JobStateMachine stateMachine;
   private final FragmentCollector collector;
   private final ProgressRecovery recovery;
@@ -90,6 +90,7 @@ public final class Committer {
   public Committer(Job job, IntFunction<@Nullable String> generationOfIndex) {
     this.job = job;
     this.table = job.getTable();
+    this.change = TableChange.of(job);
     this.stateMachine = job.getStateMachine();
     this.collector = new FragmentCollector(job);
     this.recovery = new ProgressRecovery(job, collector, generationOfIndex);
@@ -274,18 +275,9 @@ public final class Committer {
     return writeProposal(candidate, base);
   }
 
-  /** Refuses a lost or restored pointer that no pointer record reveals, as in release 0.1.0. */
   private CommitBase readBase(JobStateMachine.Observation openState, @Nullable TableHead head) {
     MountChecker.checkTable(table);
-    long plannedVersion = job.getPlan().baseVersion();
-    if (head == null && plannedVersion > 0 && !table.isInCatalog()) {
-      throw table.describeContradiction(
-          "the version pointer is missing, although job '"
-              + job.getId()
-              + "' was planned on version "
-              + plannedVersion);
-    }
-    new PointerHistory(table).checkHead(Optional.ofNullable(head));
+    change.checkHead(head);
     return CommitBase.read(job, openState, head);
   }
 
@@ -478,8 +470,7 @@ public final class Committer {
     }
     repeatOldFileChecks(ranges, timer);
     new StagedFileChecker(job).checkVectors(ranges);
-    // No requirement of a catalog's commit covers the properties.
-    if (table.isInCatalog() && !listChecks(table.findHead().orElse(null)).equals(checks)) {
+    if (!change.guardsProperties() && !listChecks(table.findHead().orElse(null)).equals(checks)) {
       throw StagewriteException.of(
           ErrorCode.OBJECT_CHANGED,
           "The stored checks of table %s changed during the commit of job '%s'",
@@ -491,7 +482,7 @@ public final class Committer {
 
   /** The copies for a catalog are written once, so that a retry after a rival's commit is short. */
   private AddedManifests chooseManifests(List<RangeRecord> ranges) {
-    if (!table.isInCatalog()) {
+    if (change.inheritsSnapshotIds()) {
       return AddedManifests.inheritId(job, ranges);
     }
     AddedManifests manifests = statedManifests;
@@ -531,9 +522,7 @@ public final class Committer {
   private void recordResult(
       JobStateMachine.Observation intentState, VersionBuilder.Candidate candidate) {
     try {
-      if (!table.isInCatalog()) {
-        table.createPointerRecord(candidate.update().pointerValue());
-      }
+      change.recordUpdate(candidate.update());
       stateMachine.writeState(
           intentState, intentState.state().toCommitted(candidate.result(), candidate.tableUuid()));
     } catch (StagewriteException e) {

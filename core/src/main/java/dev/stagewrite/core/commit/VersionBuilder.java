@@ -4,19 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobState;
-import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.table.AnchorSnapshot;
-import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.ManifestListEncoder;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.PointerUpdate;
-import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.VersionPointer;
@@ -24,13 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -65,14 +55,15 @@ final class VersionBuilder {
       CommitBase base,
       @Nullable String contentDigest) {
     Table table = job.getTable();
+    TableChange change = TableChange.of(job);
     TableHead head = base.head();
     Schema schema =
         head == null
             ? job.getSpec().schema()
             : DefinitionChecker.reconcileSchema(job, head.metadata());
     MetadataEditor editor = new MetadataEditor(table, head);
-    if (head != null && head.isInCatalog()) {
-      editor.setProperties(ColumnProperties.listChanges(head.metadata(), schema));
+    if (head != null) {
+      editor.setProperties(change.listColumnProperties(head, schema));
     }
     editor.setProperties(job.getPlan().properties());
     FileRemover remover = createRemover(job, ranges, head, schema, editor.getFormatVersion());
@@ -111,19 +102,15 @@ final class VersionBuilder {
             .toResult(job.getId(), version, countRemovedRows(job, ranges, head, balance))
             .withContentDigest(contentDigest)
             .withRefresh(RefreshReport.findInPlan(job.getPlan()).orElse(null));
-    Snapshot parent = CommitBase.getParent(job, head);
+    Snapshot parent = head == null ? null : change.findParent(head);
     Long parentId =
         parent != null
             ? Long.valueOf(parent.snapshotId())
-            : table.isInCatalog()
-                ? Long.valueOf(
-                    AnchorSnapshot.chooseParentId(
-                        Objects.requireNonNull(head).metadata(), snapshotId))
-                : null;
+            : change.chooseRootParentId(head, snapshotId);
     List<ManifestDescriptor> allManifests =
         Stream.concat(manifests.stream(), deletes.manifests().stream()).toList();
-    if (parent != null && table.isInCatalog()) {
-      checkInheritedPaths(table, parent, snapshotId, allManifests.stream());
+    if (parent != null) {
+      change.checkManifests(parent, snapshotId, allManifests);
     }
     Map<String, String> summary =
         VersionSummary.summarizeVersion(
@@ -133,7 +120,11 @@ final class VersionBuilder {
             manifests,
             balance,
             rewrites.stream().mapToLong(FileRemover.Result::deletedSizeBytes).sum());
-    Location manifestList = nameManifestList(job, snapshotId);
+    Location manifestList =
+        table
+            .getLayout()
+            .getManifestPrefix(job.getId())
+            .resolve("snap-" + snapshotId + change.generateListSuffix() + ".avro");
     editor.setDefinition(schema, job.getSpec());
     JsonNode sortOrder = job.getPlan().definition().sortOrderJson();
     if (sortOrder != null) {
@@ -141,8 +132,8 @@ final class VersionBuilder {
     }
 
     editor.addSnapshot(snapshotId, parentId, manifestList, summary);
-    if (head != null && head.isInCatalog()) {
-      editor.setProperties(listJobPropertyChanges(table, head, result));
+    if (head != null) {
+      editor.setProperties(change.listJobProperties(head, result));
     }
     VersionPointer.PreparedUpdate prepared =
         table.getPointer().prepareCommit(head, editor, base.openState().state().openedAtMillis());
@@ -161,31 +152,6 @@ final class VersionBuilder {
     inherited.files().forEach((location, content) -> files.put(location, () -> content));
     return new Candidate(
         files, prepared.update(), result, editor.getTableUuid(), editor::encodeMetadata);
-  }
-
-  /** The candidates of one commit to a catalog share their snapshot id. */
-  private static Location nameManifestList(Job job, long snapshotId) {
-    Table table = job.getTable();
-    String suffix = table.isInCatalog() ? "-" + table.getEnvironment().generateUuid() : "";
-    return table
-        .getLayout()
-        .getManifestPrefix(job.getId())
-        .resolve("snap-" + snapshotId + suffix + ".avro");
-  }
-
-  /** Another engine's expiry would delete a manifest whose path differs from that in the parent. */
-  private static void checkInheritedPaths(
-      Table table, Snapshot parent, long snapshotId, Stream<ManifestDescriptor> manifests) {
-    Set<String> paths =
-        manifests
-            .filter(manifest -> manifest.snapshotId() != snapshotId)
-            .map(ManifestDescriptor::formatPath)
-            .collect(Collectors.toCollection(TreeSet::new));
-    parent.allManifests(table.getFileIo()).forEach(manifest -> paths.remove(manifest.path()));
-    if (!paths.isEmpty()) {
-      throw new IllegalStateException(
-          "Snapshot " + parent.snapshotId() + " does not list the inherited manifests " + paths);
-    }
   }
 
   private static FileRemover createRemover(
@@ -222,40 +188,8 @@ final class VersionBuilder {
     }
     Snapshot current = head == null ? null : head.metadata().currentSnapshot();
     if (current != null && mode == WriteMode.OVERWRITE) {
-      if (!job.getTable().isInCatalog()) {
-        return SnapshotFiles.findLiveRowCount(current);
-      }
-      if (!current.deleteManifests(job.getTable().getFileIo()).isEmpty()) {
-        return null;
-      }
+      return TableChange.of(job).countReplacedRows(current, balance);
     }
     return balance.deletes().hasOnlyVectors() ? balance.countHiddenRows() : null;
-  }
-
-  /**
-   * Sets this job's property, and removes those of the jobs that are COMMITTED, after storing a
-   * second copy of their states (rule 20).
-   */
-  private static Map<String, String> listJobPropertyChanges(
-      Table table, TableHead head, CommitResult result) {
-    String prefix = TableHead.JOB_PROPERTY_PREFIX;
-    Map<String, String> changes = new TreeMap<>();
-    JobStateMachine.findStates(
-            table,
-            head.metadata().properties().keySet().stream()
-                .filter(key -> key.startsWith(prefix))
-                .map(key -> key.substring(prefix.length()))
-                .toList())
-        .forEach(
-            (jobId, state) -> {
-              if (state.status() == JobState.Status.COMMITTED
-                  && StateReconciler.belongsToTable(state, Optional.of(head))) {
-                new StateReconciler(table, jobId)
-                    .writeExpiredState(state, Objects.requireNonNull(state.result()), head);
-                changes.put(prefix + jobId, "");
-              }
-            });
-    changes.putAll(new JobProperties(head).encodeCommit(table, result.jobId(), result));
-    return changes;
   }
 }

@@ -1,0 +1,54 @@
+package dev.stagewrite.core.commit;
+
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.PointerHistory;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.PointerUpdate;
+import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.TableHead;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/** A commit to a table whose pointer is an object, and which only Stagewrite writes. */
+record PathTableChange(Job job) implements TableChange {
+  /** Refuses a lost or restored pointer that no pointer record reveals, as in release 0.1.0. */
+  @Override
+  public void checkHead(@Nullable TableHead head) {
+    long plannedVersion = job.getPlan().baseVersion();
+    if (head == null && plannedVersion > 0) {
+      throw job.getTable()
+          .describeContradiction(
+              "the version pointer is missing, although job '"
+                  + job.getId()
+                  + "' was planned on version "
+                  + plannedVersion);
+    }
+    new PointerHistory(job.getTable()).checkHead(Optional.ofNullable(head));
+  }
+
+  @Override
+  public @Nullable Snapshot findParent(TableHead head) {
+    return job.getPlan().mode() == WriteMode.OVERWRITE ? null : head.metadata().currentSnapshot();
+  }
+
+  @Override
+  public @Nullable Long countReplacedRows(Snapshot current, RowBalance balance) {
+    return SnapshotFiles.findLiveRowCount(current);
+  }
+
+  @Override
+  public boolean guardsProperties() {
+    return true;
+  }
+
+  @Override
+  public boolean inheritsSnapshotIds() {
+    return true;
+  }
+
+  @Override
+  public void recordUpdate(PointerUpdate update) {
+    job.getTable().createPointerRecord(update.pointerValue());
+  }
+}
