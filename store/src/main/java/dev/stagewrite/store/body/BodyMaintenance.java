@@ -123,6 +123,11 @@ public final class BodyMaintenance implements BodyListener, AutoCloseable {
     return repairer.findProblem();
   }
 
+  @Override
+  public boolean isRepairing() {
+    return findProblem().isPresent();
+  }
+
   public long countMissingBodies() {
     return repairer.countMissingBodies();
   }

@@ -27,7 +27,7 @@ final class LeaderBalancer {
 
   /** Is called at every poll. Returns whether to request leadership now. */
   boolean shouldRequestLeadership(
-      boolean isLeader, ReplicaStatus own, Map<Integer, ReplicaStatus> peers) {
+      boolean isLeader, boolean isRepairing, ReplicaStatus own, Map<Integer, ReplicaStatus> peers) {
     leaderPollCount = isLeader ? leaderPollCount + 1 : 0;
     if (leaderPollCount == STABLE_LEADERSHIP_POLLS) {
       delayPolls = MINIMUM_DELAY_POLLS;
@@ -38,8 +38,10 @@ final class LeaderBalancer {
             && !ElectionTrigger.needsLeader(own)
             && own.hasSpace()
             && peers.values().stream().filter(ReplicaStatus::fenced).count() == otherMemberCount;
+    // Copying bodies can take a restarted node's whole CPU, and its group would wait for it.
     boolean isBetterLeader =
-        preferred || peers.values().stream().anyMatch(ElectionTrigger::needsLeader);
+        (preferred && !isRepairing)
+            || peers.values().stream().anyMatch(ElectionTrigger::needsLeader);
     healthyPollCount = isBetterLeader && isHealthyFollower ? healthyPollCount + 1 : 0;
     if (healthyPollCount < delayPolls) {
       return false;

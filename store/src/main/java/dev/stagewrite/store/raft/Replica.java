@@ -229,7 +229,8 @@ public final class Replica implements AutoCloseable {
           || reclaimer.isLogTooLong(current, intervalBytes)) {
         current.compactLog(intervalBytes);
       }
-      if (balancer.shouldRequestLeadership(current.isLeader(), own, statuses)) {
+      if (balancer.shouldRequestLeadership(
+          current.isLeader(), bodyListener.isRepairing(), own, statuses)) {
         current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));
       }
       diskMonitor.checkDisk(current, statuses);

@@ -9,4 +9,9 @@ public interface BodyListener {
 
   /** The whole state was loaded from a snapshot. */
   void handleStateLoaded();
+
+  /** Returns whether this node has yet to check or to copy referenced bodies. */
+  default boolean isRepairing() {
+    return false;
+  }
 }

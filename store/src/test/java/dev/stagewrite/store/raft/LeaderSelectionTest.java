@@ -41,7 +41,7 @@ class LeaderSelectionTest {
       Map<Integer, ReplicaStatus> peers) {
     return 1
         + IntStream.range(1, POLL_LIMIT)
-            .takeWhile(poll -> !balancer.shouldRequestLeadership(isLeader, own, peers))
+            .takeWhile(poll -> !balancer.shouldRequestLeadership(isLeader, false, own, peers))
             .count();
   }
 
@@ -69,6 +69,15 @@ class LeaderSelectionTest {
     balancer.recordSlowDisk();
     assertThat(countPollsUntilRequest(balancer, false, HEALTHY, PEERS))
         .isEqualTo(Replica.toPollCount(60_000));
+  }
+
+  @Test
+  void requestsNoLeadershipWhileItCopiesBodies() {
+    LeaderBalancer balancer = new LeaderBalancer(createTopology(1), 1);
+    assertThat(IntStream.range(0, POLL_LIMIT))
+        .noneMatch(poll -> balancer.shouldRequestLeadership(false, true, HEALTHY, PEERS));
+    assertThat(countPollsUntilRequest(balancer, false, HEALTHY, PEERS))
+        .isEqualTo(Replica.toPollCount(3000));
   }
 
   @Test
