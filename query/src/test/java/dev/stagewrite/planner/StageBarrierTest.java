@@ -2,7 +2,11 @@ package dev.stagewrite.planner;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.Location;
@@ -23,14 +27,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StageBarrierTest {
   @TempDir private Path directory;
 
-  @Test
-  void recordOfConsumerDoesNotWaitForUnusedStepsForHotKeys() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordOfConsumerDoesNotWaitForUnusedStepsForHotKeys(boolean hasFailover)
+      throws SQLException {
     try (QueryFixture fixture = new QueryFixture(directory)) {
       fixture.addInput("e", "SELECT i, hash(i) % 900 AS k FROM range(3000) r(i)", 4);
       String sql = "SELECT i, sum(i) OVER (PARTITION BY k ORDER BY i) AS total FROM e";
@@ -52,13 +59,24 @@ class StageBarrierTest {
                 consumerWrite.complete(true);
               } else if (operation == Operation.PUT && stepRecords.contains(location)) {
                 consumerWrite.orTimeout(1, TimeUnit.MINUTES).join();
+                if (hasFailover) {
+                  throw StagewriteException.of(ErrorCode.FAILURE, "The coordinator has stopped");
+                }
               }
               return call.apply(fixture.getStore());
             }
           };
 
-      new StageResolver(Job.load(Table.at(Environment.of(store), request.table()), job.getId()))
-          .resolveStages(stageIndex -> stageIndex == 0);
+      Table table = Table.at(Environment.of(store), request.table());
+      if (hasFailover) {
+        assertThatThrownBy(() -> resolveStages(table, job.getId())).hasMessageContaining("stopped");
+        assertThat(fixture.getStore().getObjects().keySet())
+            .containsAll(consumerRecords)
+            .doesNotContainAnyElementsOf(stepRecords);
+        assertThatThrownBy(() -> new Committer(Job.load(job.getTable(), job.getId())).commitJob())
+            .hasMessageContaining("not staged");
+      }
+      resolveStages(hasFailover ? job.getTable() : table, job.getId());
 
       assertThat(stepRecords).isNotEmpty();
       assertThat(fixture.getStore().getObjects().keySet())
@@ -67,6 +85,12 @@ class StageBarrierTest {
       fixture.runJob(job, 0);
       fixture.assertSameRows(job.getTable(), sql);
     }
+  }
+
+  private static void resolveStages(Table table, String jobId) {
+    Job job = Job.load(table, jobId);
+    new Committer(job).recoverProgress();
+    new StageResolver(job).resolveStages(stageIndex -> stageIndex == 0);
   }
 
   private static List<Location> listRecords(Job job, HotKeyRole.Type type) {

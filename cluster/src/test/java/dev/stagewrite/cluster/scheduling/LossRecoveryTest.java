@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Loses workers that hold exchange data. Stage {@code n} reads stage {@code n - 1}, and starts at
@@ -69,8 +71,9 @@ class LossRecoveryTest extends SchedulerFixture {
     assertThat(collectedIndexes).hasSize(6);
   }
 
-  @Test
-  void workerKeepsSeveralSmallInputsThatWaitForLostData() {
+  @ParameterizedTest
+  @CsvSource({"1000000, 8", "100000000, 4", "500000000, 3"})
+  void workerKeepsSeveralInputsThatWaitForLostData(long inputSizeBytes, int expectedCount) {
     JobSchedule job = addJob(3);
     List<Integer> lostIndexes = finishStage();
     disconnectWorker();
@@ -86,7 +89,7 @@ class LossRecoveryTest extends SchedulerFixture {
           new WorkerMessage(
               EPOCH,
               null,
-              List.of(new WorkerMessage.InputSize(attempt.id(), 100_000_000)),
+              List.of(new WorkerMessage.InputSize(attempt.id(), inputSizeBytes)),
               List.of(),
               List.of(),
               List.of(),
@@ -94,7 +97,7 @@ class LossRecoveryTest extends SchedulerFixture {
       reportLoss(second, attempt, lostIndexes, true);
     }
 
-    assertThat(blockedCount).isEqualTo(4);
+    assertThat(blockedCount).isEqualTo(expectedCount);
   }
 
   @Test

@@ -65,13 +65,17 @@ class WorkerClientTest {
   void oneOfHundredsOfWorkersMayAnswerLate() {
     WorkerClient client = new WorkerClient("token", false, null, Duration.ofMillis(100));
     client.expectWorkers(600);
+    assertThat(client.getLossTimeout()).isEqualTo(Duration.ofMillis(700));
+    // A stall of the test's machine must not expire the timeout.
+    client.expectWorkers(50_000);
     Supplier<Integer> read = parallelism.startTask(() -> readByte(client));
 
-    waitForRequests(2);
+    waitForRequests(1);
+    Sleeper.SYSTEM.sleep(Duration.ofMillis(500));
     responseGate.complete(null);
 
     assertThat(read.get()).isEqualTo(7);
-    assertThat(client.getLossTimeout()).isEqualTo(Duration.ofMillis(700));
+    assertThat(requestCount).hasValue(1);
   }
 
   @Test
