@@ -88,7 +88,15 @@ Each entry records one design decision or check, with its options, measurements 
 | [text-inputs-on-workers](text-inputs-on-workers.md) | Workers read CSV and JSON lines, with types that the plan fixes. |
 | [text-empty-column-types](text-empty-column-types.md) | The type of a text column without a value. |
 | [direct-scan](direct-scan.md) | Stages that only copy columns bypass DuckDB. |
-| [json-fields](json-fields.md) | A Java reader of JSON fields gained 5%, and was removed. |
+| [json-fields](json-fields.md) | A Java reader of JSON fields gained 5%, and was removed. A filter on them in the scan stays. |
+| [aggregated-scan](aggregated-scan.md) | The scan groups rows on dictionary ids, and DuckDB finishes the aggregate. |
+| [column-writes](column-writes.md) | A direct scan is encoded one column at a time. Other zstd settings gained nothing. |
+| [csv-into-pages](csv-into-pages.md) | CSV values are parsed straight into Parquet pages. |
+| [position-check](position-check.md) | A byte of each key's hash shows that two scans number a split alike. |
+| [last-stage-size](last-stage-size.md) | Large table partitions are divided until the slots have four rounds. |
+| [cold-code](cold-code.md) | Code that runs once for each job is compiled earlier. |
+| [flight-sql](flight-sql.md) | Flight SQL results stream from a child process. |
+| [dbt-appends-after-a-build](dbt-appends-after-a-build.md) | An append is refused if a build may already hold its rows. |
 
 ## Cluster
 
@@ -149,6 +157,9 @@ Each entry records one design decision or check, with its options, measurements 
 | [wide-exchange](wide-exchange.md) | A fixed timeout took busy workers for lost ones. After the fix, an exchange of 6,872 by 6,188 gave the right rows through node failures. |
 | [exchange-requests](exchange-requests.md) | A consumer sends one request for each worker, and reads replicated objects from their producers' disks. |
 | [exchange-recovery](exchange-recovery.md) | The coordinator recomputes a lost worker's data at once and announces the replacements; consumers keep what they fetched. |
+| [steady-losses](steady-losses.md) | After repeated losses, exchanges are replicated, so that a loss does not cascade. |
+| [slow-store-nodes](slow-store-nodes.md) | Uploads avoid a store node that is repairing. |
+| [user-rights-and-job-scopes](user-rights-and-job-scopes.md) | A job's scope carries its user's rights and its vended credentials. |
 | [terabyte-run](terabyte-run.md) | The large deduplication and join on one-core machines. |
 
 ## Checks and reviews
