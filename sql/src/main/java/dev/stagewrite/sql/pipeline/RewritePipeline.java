@@ -15,7 +15,7 @@ import dev.stagewrite.sql.arithmetic.NumericStringRule;
 import dev.stagewrite.sql.guard.CalendarGuards;
 import dev.stagewrite.sql.guard.ChainedCalls;
 import dev.stagewrite.sql.guard.ColumnsExpander;
-import dev.stagewrite.sql.guard.CorrelatedIntervalGuard;
+import dev.stagewrite.sql.guard.CorrelatedValueGuard;
 import dev.stagewrite.sql.guard.FunctionGuards;
 import dev.stagewrite.sql.guard.GroupingGuards;
 import dev.stagewrite.sql.guard.JsonKeyGuard;
@@ -80,7 +80,7 @@ public final class RewritePipeline {
           DecimalQuantileRule.RULE,
           CommonTypeRule.RULE,
           ExactArithmeticRule.RULE,
-          new RewriteRule("correlated_intervals", CorrelatedIntervalGuard::rewriteQuery),
+          new RewriteRule("correlated_values", CorrelatedValueGuard::rewriteQuery),
           new RewriteRule("truncating_casts", TruncatingCasts::rewriteQuery),
           new RewriteRule("nanosecond_instants", NanosecondCastGuard::rewriteQuery),
           new RewriteRule("subquery_casts", SubqueryCastGuard::rewriteQuery),

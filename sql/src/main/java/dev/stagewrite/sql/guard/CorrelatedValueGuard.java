@@ -2,6 +2,8 @@ package dev.stagewrite.sql.guard;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.analysis.BoundExpression;
+import dev.stagewrite.sql.analysis.BoundType;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.FromItem;
@@ -31,11 +33,16 @@ import java.util.stream.Stream;
 
 /**
  * DuckDB evaluates a correlated subquery once for outer values that compare as equal, such as one
- * month and 30 days. This adds the text of each outer interval to the correlated columns. An
- * instance does that for one column name and one table of one SELECT.
+ * month and 30 days, or 'a' and 'A' under a collation. This adds the bytes of the text of each such
+ * value to the correlated columns. An instance does that for one column name and one table of one
+ * SELECT.
  */
-public final class CorrelatedIntervalGuard {
-  private static final String MARKER_PREFIX = "stagewrite_interval_";
+public final class CorrelatedValueGuard {
+  private static final String MARKER_PREFIX = "stagewrite_outer_value_";
+
+  /** No marker is this byte, which is not UTF-8. */
+  private static final String MARKED_VALUE_SQL =
+      "CASE WHEN $1 = '\\xFF'::BLOB THEN NULL ELSE $2 END";
 
   private final AnalysisContext context;
   private final QueryEditor editor;
@@ -44,7 +51,7 @@ public final class CorrelatedIntervalGuard {
   private final FromItem table;
   private final String columnName;
 
-  private CorrelatedIntervalGuard(
+  private CorrelatedValueGuard(
       AnalysisContext context, int selectIndex, int tableIndex, String columnName) {
     this.context = context;
     this.columnName = columnName;
@@ -57,7 +64,7 @@ public final class CorrelatedIntervalGuard {
   public static AnalysisContext rewriteQuery(AnalysisContext context) {
     if (context.getPlan().listOuterKeyScans().stream()
         .flatMap(scan -> scan.types().stream())
-        .noneMatch(type -> type.containsType("INTERVAL"))) {
+        .noneMatch(CorrelatedValueGuard::hasDistinctEqualValues)) {
       return context;
     }
     Set<String> columnNames =
@@ -71,11 +78,16 @@ public final class CorrelatedIntervalGuard {
       for (int selectIndex = 0; selectIndex < selects.size(); selectIndex++) {
         int tableCount = ((Select) selects.get(selectIndex).body()).from().listTables().size();
         for (int tableIndex = 0; tableIndex < tableCount; tableIndex++) {
-          result = new CorrelatedIntervalGuard(result, selectIndex, tableIndex, name).addMarker();
+          result = new CorrelatedValueGuard(result, selectIndex, tableIndex, name).addMarker();
         }
       }
     }
     return result;
+  }
+
+  private static boolean hasDistinctEqualValues(BoundType type) {
+    return type.streamTypes()
+        .anyMatch(part -> part.hasId("INTERVAL") || !part.collation().isEmpty());
   }
 
   /**
@@ -119,10 +131,10 @@ public final class CorrelatedIntervalGuard {
     String marker =
         MARKER_PREFIX
             + context.findNodes(Select.class).stream()
-                .filter(CorrelatedIntervalGuard::addsMarker)
+                .filter(CorrelatedValueGuard::addsMarker)
                 .count();
     Set<SqlNode> references =
-        hasIntervalColumn(marker)
+        needsMarker(marker)
             ? Expressions.toIdentitySet(filterOuterReferences(candidates).stream())
             : Set.of();
     if (references.isEmpty()) {
@@ -134,9 +146,7 @@ public final class CorrelatedIntervalGuard {
             (original, node) -> {
               if (references.contains(original)) {
                 return editor.createExpression(
-                    "CASE WHEN $1 = '' THEN NULL ELSE $2 END",
-                    new ColumnReference(marker),
-                    (SqlExpression) node);
+                    MARKED_VALUE_SQL, new ColumnReference(marker), (SqlExpression) node);
               } else if (original == table) {
                 return wrapTable(node, marker);
               }
@@ -152,13 +162,13 @@ public final class CorrelatedIntervalGuard {
   private FromItem wrapTable(SqlNode input, String marker) {
     return editor.createTable(
         table.getName(),
-        "SELECT *, COLUMNS([$1])::VARCHAR AS " + marker + " FROM \"$2\"",
+        "SELECT *, encode(COLUMNS([$1])::VARCHAR) AS " + marker + " FROM \"$2\"",
         Literal.ofString(columnName),
         input);
   }
 
   /** Binds the query with {@code marker} computed, but not among the columns of the table. */
-  private boolean hasIntervalColumn(String marker) {
+  private boolean needsMarker(String marker) {
     FromItem probe =
         editor.createTable(
             table.getName(),
@@ -170,8 +180,12 @@ public final class CorrelatedIntervalGuard {
         .hasExpression(
             bound ->
                 bound.alias().equals(marker)
-                    && bound.isCast()
-                    && bound.getOperand(0).type().containsType("INTERVAL"));
+                    && bound.isCall("encode")
+                    && hasDistinctEqualValues(removeCasts(bound.getOperand(0)).type()));
+  }
+
+  private static BoundExpression removeCasts(BoundExpression expression) {
+    return expression.isCast() ? removeCasts(expression.getOperand(0)) : expression;
   }
 
   /**
@@ -237,8 +251,7 @@ public final class CorrelatedIntervalGuard {
   }
 
   /**
-   * Omits sort keys and the operands of comparisons, whose results are the same for equal
-   * intervals.
+   * Omits sort keys and the operands of comparisons, whose results are the same for equal values.
    */
   private List<ColumnReference> listReferences() {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -257,7 +270,7 @@ public final class CorrelatedIntervalGuard {
             query.findNodes(Query.class).stream().flatMap(inner -> inner.listSortKeys().stream()));
     return query.findOwnNodes(SqlNode.class).stream()
         .flatMap(this::streamCorrelatedParts)
-        .flatMap(CorrelatedIntervalGuard::listUncomparedColumns)
+        .flatMap(CorrelatedValueGuard::listUncomparedColumns)
         .filter(column -> !sortKeys.contains(column) && readsColumn.test(column))
         .toList();
   }
@@ -283,12 +296,12 @@ public final class CorrelatedIntervalGuard {
         ? Stream.of(column)
         : node.listChildren().stream()
             .filter(child -> !(isComparison && child instanceof ColumnReference))
-            .flatMap(CorrelatedIntervalGuard::listUncomparedColumns);
+            .flatMap(CorrelatedValueGuard::listUncomparedColumns);
   }
 
   private StagewriteException createRefusal() {
     return StagewriteException.ofInvalidInput(
-        "In this correlated subquery, DuckDB can exchange 30 days for one month in the interval '%s'. Compute the outer rows in a subquery of FROM, and select its columns by name",
+        "In this correlated subquery, DuckDB can exchange equal values of '%s', such as 30 days and one month, or texts under a collation. Compute the outer rows in a subquery of FROM, and select its columns by name",
         columnName);
   }
 }
