@@ -16,6 +16,7 @@ import dev.stagewrite.engine.EngineSettings;
 import dev.stagewrite.engine.MemoryPool;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
+import dev.stagewrite.plan.HeapJoin;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.plan.Reproducibility;
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs batches that exceed the memory of their slot, or can use several. */
 class BatchMemoryTest {
@@ -190,6 +193,37 @@ class BatchMemoryTest {
             fixture.queryTable(
                 "SELECT concat_ws(' ', count(DISTINCT pass), sum(key_count), sum(ordered_count)) FROM t"))
         .containsExactly("24 1200000 1200000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 4", "false, 24"})
+  void refinesThePartitionsOfAHeapJoinUnlessItIsStreamed(
+      boolean isStreamed, int expectedPassCount) {
+    int probe = fixture.addStage("SELECT range AS k FROM range(2400000)", List.of("k"));
+    int build = fixture.addStage("SELECT range * 100 AS k FROM range(1000)", List.of("k"));
+    // Each pass returns one row.
+    String sql = "SELECT count(*) AS row_count FROM x JOIN y USING (k)";
+    HeapJoin join =
+        new HeapJoin(
+            "joined",
+            new HeapJoin.Side("x", "k", Map.of("k", "k"), true, false),
+            new HeapJoin.Side("y", "k", Map.of(), true, false),
+            List.of("k"),
+            false,
+            isStreamed,
+            Map.of(sql, "SELECT count(*) AS row_count FROM joined"));
+    fixture.addStage(
+        sql,
+        List.of(),
+        Reproducibility.NONE,
+        new StageHints(List.of(), List.of(), null, join, null, null),
+        new ExchangeSource("x", probe, ReadMode.PARTITIONED),
+        new ExchangeSource("y", build, ReadMode.PARTITIONED));
+    JobRunner.runJob(
+        fixture.openJob(new SizingSettings(1, Long.MAX_VALUE, 0, 10), true), directory, 1);
+
+    assertThat(fixture.queryTable("SELECT concat_ws(' ', count(*), sum(row_count)) FROM t"))
+        .containsExactly(expectedPassCount + " 1000");
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join exchanges positions in place of wide rows only where that is cheaper. */
 class PositionJoinTest {
@@ -128,6 +129,44 @@ class PositionJoinTest {
             .orElseThrow();
     assertThat(readers.get(attachingIndex))
         .containsOnly(expectsSelection ? ScanReader.HEAP : ScanReader.FUNCTION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e", "LATEST"})
+  void leavesTheOperatorsThatExceedTheHeapToDuckDb(String rowsSql) {
+    QueryRequest request =
+        createRequest("SELECT n, payload, label FROM %s JOIN u USING (k)".formatted(rowsSql));
+    Job job = fixture.openJob(request);
+    assertThat(ScanReaders.runJob(job, directory, 3000))
+        .allSatisfy(readers -> assertThat(readers).doesNotContain(ScanReader.HEAP));
+    assertThat(joinsPositions(QueryPlan.of(job))).isTrue();
+    fixture.assertSameRows(job.getTable(), request.sql());
+  }
+
+  /** A row's number counts only live rows, so it is not the row's index in a file with deletes. */
+  @Test
+  void attachesMatchesBesideDeletionVectors() {
+    ChangedTable source =
+        new ChangedTable(
+            fixture,
+            directory,
+            "FROM e",
+            request ->
+                request
+                    .withProperties(ChangedTable.MERGE_ON_READ)
+                    .withTargetFileSizeBytes(200_000));
+    source.applyStatement("DELETE FROM stagewrite_target AS t WHERE n % 11 = 0 AND n < 2000", 0);
+    fixture.executeSql("CREATE VIEW live AS FROM stagewrite_target");
+    fixture.setInput("live", source.getTable().getLocation());
+    for (String rowsSql : List.of("live", LATEST_SQL.replace("FROM e", "FROM live"))) {
+      QueryRequest request =
+          createRequest("SELECT n, payload, label FROM %s JOIN u USING (k)".formatted(rowsSql));
+      Job job = fixture.openJob(request);
+      List<List<ScanReader>> readers = ScanReaders.runJob(job, directory);
+      fixture.assertSameRows(job.getTable(), request.sql());
+      assertThat(joinsPositions(QueryPlan.of(job))).isTrue();
+      assertThat(readers.get(readers.size() - 1)).contains(ScanReader.HEAP, ScanReader.FUNCTION);
+    }
   }
 
   static IntStream listSeeds() {
