@@ -62,7 +62,7 @@ public final class QueryCommand implements Runnable {
     }
     Inspection inspection =
         jobId == null
-            ? Inspection.ofVersion(opened.loadHead().getSnapshot(number).sequenceNumber(), rowLimit)
+            ? Inspection.ofTable(opened, number, rowLimit)
             : TableQuery.inspectJob(opened, jobId, rowLimit);
     QueryRequest request =
         ParameterBinder.bindParameters(

@@ -67,7 +67,7 @@ public final class HistoryCommand implements Runnable {
     Status earlierStatus = head.isRolledBack(number) ? Status.ROLLED_BACK : Status.SUPERSEDED;
     return new Version(
         number,
-        number == head.getCurrentVersion() ? Status.CURRENT : earlierStatus,
+        snapshot.equals(head.metadata().currentSnapshot()) ? Status.CURRENT : earlierStatus,
         Instant.ofEpochMilli(snapshot.timestampMillis()).toString(),
         summary.get(TableHead.JOB_ID_PROPERTY),
         summary.get(TableHead.USER_PROPERTY),

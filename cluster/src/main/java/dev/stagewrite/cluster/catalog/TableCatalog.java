@@ -167,7 +167,7 @@ public final class TableCatalog {
                                 snapshot ->
                                     new Version(
                                         snapshot.sequenceNumber(),
-                                        snapshot.sequenceNumber() == head.getCurrentVersion(),
+                                        snapshot.equals(head.metadata().currentSnapshot()),
                                         snapshot.summary().get(TableHead.JOB_ID_PROPERTY),
                                         snapshot.summary().get(TableHead.USER_PROPERTY),
                                         snapshot.timestampMillis(),

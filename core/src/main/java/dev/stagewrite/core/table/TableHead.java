@@ -115,7 +115,10 @@ public record TableHead(
    * Returns the snapshot of a retained version, or the current snapshot if {@code version} is null.
    */
   public Snapshot getSnapshot(@Nullable Long version) {
-    long sequenceNumber = version == null ? getCurrentVersion() : version;
+    if (version == null && metadata.currentSnapshot() != null) {
+      return metadata.currentSnapshot();
+    }
+    long sequenceNumber = version == null ? 0 : version;
     return findSnapshot(sequenceNumber)
         .orElseThrow(
             () ->
@@ -124,10 +127,13 @@ public record TableHead(
                     metadata.location(), sequenceNumber, getCurrentVersion()));
   }
 
-  /** Returns the snapshot of a version, or empty if it is not retained. */
+  /**
+   * Returns the snapshot of a version, or empty if it is not retained. Version 0 names none,
+   * because all snapshots of format version 1 have that sequence number.
+   */
   public Optional<Snapshot> findSnapshot(long version) {
     return metadata.snapshots().stream()
-        .filter(snapshot -> snapshot.sequenceNumber() == version)
+        .filter(snapshot -> version > 0 && snapshot.sequenceNumber() == version)
         .findAny();
   }
 

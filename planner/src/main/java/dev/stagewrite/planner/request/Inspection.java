@@ -41,6 +41,15 @@ public record Inspection(
     return new Inspection(null, version, null, 0, rowLimit);
   }
 
+  /**
+   * Returns the inspection of a retained version of {@code table}, or of its current snapshot if
+   * {@code version} is null. A snapshot of format version 1 has no number by which to pin it.
+   */
+  public static Inspection ofTable(Table table, @Nullable Long version, int rowLimit) {
+    long sequenceNumber = table.loadHead().getSnapshot(version).sequenceNumber();
+    return new Inspection(null, sequenceNumber == 0 ? null : sequenceNumber, null, 0, rowLimit);
+  }
+
   /** Returns an inspection that reads only the inputs of its request, and not its table. */
   public static Inspection ofInputs(int rowLimit) {
     return ofVersion(0, rowLimit);

@@ -72,10 +72,7 @@ public final class TableQuery implements QueryEvaluator {
   public QueryResult runQuery(Location location, @Nullable Long version, String sql, int rowLimit) {
     Table table = Table.at(environment, location);
     return runQuery(
-        resolveNames(
-            Inspection.ofVersion(table.loadHead().getSnapshot(version).sequenceNumber(), rowLimit)
-                .toRequest(table, sql)),
-        null);
+        resolveNames(Inspection.ofTable(table, version, rowLimit).toRequest(table, sql)), null);
   }
 
   /** Returns the inspection of a version with an input for each other table that its SQL names. */
