@@ -92,6 +92,23 @@ public record ScanSource(
         jsonFilters);
   }
 
+  /** Returns the same scan of an input that has the same columns. */
+  public ScanSource withInputName(String otherName) {
+    return new ScanSource(
+        viewName,
+        otherName,
+        mode,
+        columns,
+        filters,
+        files,
+        enumCandidates,
+        joinFilters,
+        keyColumns,
+        directScan,
+        aggregatedScan,
+        jsonFilters);
+  }
+
   /** Returns the same scan with other {@code filters}. */
   public ScanSource withFilters(List<InputFilter> otherFilters) {
     return new ScanSource(

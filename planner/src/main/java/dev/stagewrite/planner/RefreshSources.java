@@ -229,14 +229,7 @@ final class RefreshSources {
 
   private StageSource restoreName(ScanSource scan) {
     DerivedScan derived = derivedScans.get(scan.inputName());
-    return new ScanSource(
-            scan.viewName(),
-            derived == null ? scan.inputName() : derived.getStoredName(),
-            scan.mode(),
-            scan.columns(),
-            scan.filters(),
-            scan.files(),
-            scan.enumCandidates())
+    return scan.withInputName(derived == null ? scan.inputName() : derived.getStoredName())
         .withJoinFilters(
             scan.joinFilters().stream()
                 .map(filter -> filter.withSources(restoreNames(filter.sources())))

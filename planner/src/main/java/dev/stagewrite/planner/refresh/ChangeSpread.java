@@ -34,7 +34,7 @@ public final class ChangeSpread {
   /** The planner's one thread sorts this many values in about 0.1 s. */
   private static final long MAXIMUM_ROW_COUNT = 1_000_000;
 
-  /** Below this share, reading the values cannot change whether a full run is cheaper. */
+  /** A smaller share is mostly sampling error, and would only disturb the choice of the key. */
   private static final double SMALL_FRACTION = 0.1;
 
   private final Environment environment;
@@ -60,9 +60,13 @@ public final class ChangeSpread {
     this.changeSample = new RowGroupSample(environment, changedFiles, CHANGE_SAMPLE_COUNT);
   }
 
-  /** Returns the share of the input whose bounds of {@code column} hold a changed row's value. */
+  /**
+   * Returns the share of the input whose bounds of {@code column} hold a changed row's value, or 0
+   * if that is small.
+   */
   double measureFraction(Column column) {
-    return fractions.computeIfAbsent(column.name(), unused -> measureColumn(column));
+    double fraction = fractions.computeIfAbsent(column.name(), unused -> measureColumn(column));
+    return fraction > SMALL_FRACTION ? fraction : 0;
   }
 
   private double measureColumn(Column column) {

@@ -47,6 +47,10 @@ import org.jspecify.annotations.Nullable;
  * can be stored. This serves keys that span all history, which no scan can skip.
  */
 public final class StoredAggregate {
+  /**
+   * Scans supply a file's constant as text, so a column of another type would need a cast for each
+   * row.
+   */
   private static final String CHUNK_COLUMN = "stagewrite_chunk";
 
   /** A changed file costs its chunk, 3% of a full run. */
@@ -242,7 +246,7 @@ public final class StoredAggregate {
               scanState(source, columns),
               List.of(
                   Expression.of(
-                      "list_contains(" + List.copyOf(update.keptIds()) + ", %s)",
+                      "list_contains(" + List.copyOf(update.keptIds()) + ", CAST(%s AS INTEGER))",
                       Expression.ofColumn(chunk))));
       partial =
           mergeRows(Operators.concatenateRows(List.of(kept, partial), columns).orElseThrow(), keys);
@@ -259,7 +263,7 @@ public final class StoredAggregate {
   }
 
   private SqlType getType(List<String> stateColumns, int index) {
-    return index == 0 ? SqlType.INTEGER : scans.types.getType(stateColumns.get(index));
+    return index == 0 ? SqlType.VARCHAR : scans.types.getType(stateColumns.get(index));
   }
 
   private String addScan(Map<String, DerivedScan> derivedScans, PinnedInput files) {
@@ -279,7 +283,7 @@ public final class StoredAggregate {
       }
     }
     List<Column> columns = new ArrayList<>(input.columns());
-    columns.add(new Column(CHUNK_COLUMN, SqlType.INTEGER));
+    columns.add(new Column(CHUNK_COLUMN, SqlType.VARCHAR));
     return input
         .withName(input.name() + " (chunks)")
         .withColumns(columns)
