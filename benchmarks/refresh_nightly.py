@@ -2,6 +2,7 @@
 
 Start a cluster with one store node, source its cluster.env, and pass its directory and the
 names of the queries. It prints one JSON line for each job, and needs the package psutil.
+The variable REFRESH_PROPERTIES can hold the tables' properties, as a JSON object.
 """
 
 import argparse
@@ -143,6 +144,7 @@ def measure_job(
         input_versions=versions,
         parameters={"day": str(night.day_index)} if "$day" in sql else None,
         incremental="AUTOMATIC" if is_incremental else None,
+        properties=json.loads(os.environ.get("REFRESH_PROPERTIES", "{}")),
     )
     after = read_counters(directory)
     refresh = progress.result and progress.result.refresh
