@@ -24,6 +24,8 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.parquet.ParquetFooter;
+import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StateSink;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -456,6 +458,27 @@ class RefreshTest extends RefreshTestBase {
                 .verifyTable(request.table(), null, true)
                 .problems())
         .isEmpty();
+  }
+
+  @Test
+  void scanOfPartialAggregatesAggregatesWhileDecoding() {
+    String sql = "SELECT customer, sum(amount) AS total FROM events GROUP BY 1";
+    String rowsSql =
+        "SELECT range AS id, range %% 3 AS customer, range %% 101 AS amount FROM range(%s, %s)";
+    IntStream.range(0, 4)
+        .forEach(day -> appendRows("events", rowsSql.formatted(20_000 * day, 20_000 * (day + 1))));
+    QueryRequest request = createRefresh(sql, "events");
+
+    Job job = runRequest(request);
+
+    assertThat(getReport(job).reason()).contains("stores partial aggregates");
+    assertThat(QueryPlan.of(job).stages().stream().flatMap(stage -> stage.sources().stream()))
+        .anyMatch(source -> source instanceof ScanSource scan && scan.aggregatedScan() != null);
+    fixture.assertSameRows(job.getTable(), sql);
+
+    appendRows("events", rowsSql.formatted(80_000, 100_000));
+    deleteRows("events", "id % 7 = 0 AND id < 30000");
+    assertMethod(request, INCREMENTAL);
   }
 
   @Test
