@@ -25,6 +25,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [row-lineage](row-lineage.md) | Copied rows keep their row ids in format version 3. |
 | [row-changes](row-changes.md) | Upserts, deletes, statements and refreshes share one plan, which yields the positions of the removed rows. |
 | [incremental-refresh](incremental-refresh.md) | A refresh recomputes the rows of the affected keys with the user's own query. |
+| [refresh-cost](refresh-cost.md) | What a refresh costs on its worst nights, and when it runs in full. |
 | [catalog-anchor](catalog-anchor.md) | An empty, tagged snapshot is the first parent in a catalog that checks parents. |
 | [automatic-maintenance](automatic-maintenance.md) | Which tables a cluster maintains, and when a compaction pays. |
 

@@ -49,6 +49,12 @@ final class ExchangeIndex {
   /** A merge batch needs only the groups of its producers, so a worker need not keep them all. */
   private static final long CACHE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
+  /**
+   * Each attempt lasts for the store client's retry timeout. If a group stays missing, hundreds of
+   * readers build and store it at once, which overloads the store nodes that have just failed.
+   */
+  private static final int STORE_ATTEMPT_COUNT = 5;
+
   private final JobStages stages;
   private final Job job;
   private final IndexTables tables;
@@ -119,9 +125,25 @@ final class ExchangeIndex {
       IndexGroup group = buildGroup(key, fragments);
       groups.put(key, toStoredGroup(group));
       reportedFragments.remove(key);
-      storeGroup(key, group, WriteCondition.IF_ABSENT);
+      storeGroupDespiteOutage(key, group);
     } catch (StagewriteException e) {
-      LOGGER.debug("Cannot store exchange index {}; its first reader will", getLocation(key), e);
+      LOGGER.info(
+          "Cannot store exchange index {}, so its readers will: {}",
+          getLocation(key),
+          e.getMessage());
+    }
+  }
+
+  private void storeGroupDespiteOutage(GroupKey key, IndexGroup group) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        storeGroup(key, group, WriteCondition.IF_ABSENT);
+        return;
+      } catch (StagewriteException e) {
+        if (e.getCode() != ErrorCode.STORE_UNAVAILABLE || attemptCount == STORE_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
     }
   }
 

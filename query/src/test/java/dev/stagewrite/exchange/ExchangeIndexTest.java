@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.job.Fragment;
@@ -42,6 +44,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
@@ -59,6 +62,22 @@ class ExchangeIndexTest {
 
   private final InMemoryObjectStore store = new InMemoryObjectStore();
   private final Queue<Location> readLocations = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger remainingOutageCount = new AtomicInteger();
+
+  @Test
+  void storesIndexAfterOutageSoThatNoReaderBuildsIt() {
+    Job job = openJob();
+    StageResolver resolver = new StageResolver(job);
+    remainingOutageCount.set(2);
+
+    IntStream.range(0, PRODUCER_COUNT)
+        .forEach(index -> resolver.addFragment(stageProducer(job, index)));
+    resolver.resolveStage(1);
+
+    assertThat(remainingOutageCount.get()).isNegative();
+    assertThat(store.headObject(job.getStageLayout(0).getExchangeIndex("index-0"))).isPresent();
+  }
 
   @Test
   void consumerOf20TerabytesReadsOnlyItsRowsOfTheIndex() {
@@ -154,6 +173,11 @@ class ExchangeIndexTest {
           protected <T> T intercept(
               Operation operation, Location location, Function<ObjectStore, T> request) {
             readLocations.add(location);
+            if (operation == Operation.PUT
+                && location.getName().equals("index-0")
+                && remainingOutageCount.getAndDecrement() > 0) {
+              throw StagewriteException.of(ErrorCode.STORE_UNAVAILABLE, "Injected outage");
+            }
             return request.apply(store);
           }
         };
