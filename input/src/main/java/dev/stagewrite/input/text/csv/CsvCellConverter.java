@@ -136,7 +136,6 @@ public final class CsvCellConverter {
     if (PlainValues.isPlain(column.type(), bytes, start, end, decimalSeparator)
         && (!mayBeCode || hasFullScale(bytes, start, end))) {
       output.appendValue(bytes, start, end);
-
     } else if (reorderDate(bytes, start, end)) {
       output.appendValue(reorderedDate, 0, end - start);
     } else {

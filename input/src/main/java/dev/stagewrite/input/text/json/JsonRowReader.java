@@ -25,7 +25,6 @@ public final class JsonRowReader implements RowReader {
   private final Map<String, Field> fieldsByKey = new HashMap<>();
   private final List<Field> outputFields = new ArrayList<>();
 
-  /** The current row's fields in the order of its keys. */
   private static final class Field {
     final Column column;
     boolean isRead;
@@ -62,7 +61,6 @@ public final class JsonRowReader implements RowReader {
 
   @Override
   public @Nullable String appendValues(RowOutput output) {
-
     String problem = lines.parseObject(this::readFields);
     if (problem != null) {
       return problem;
