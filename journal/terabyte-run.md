@@ -41,3 +41,34 @@ Both had the oracle's row count and hash sum. They took 234 s (7.2 MB/s for each
 
 The last 35 s of the first run were a tail on an idle cluster. One store node accepted half as many bytes a second as the others, and the batches whose files it held became stragglers.
 Their speculative attempts made it worse: a file's store group followed from its batch index, so every repetition went to the same slow node. Repetitions now take any group.
+
+## 600 workers: the job did not finish
+
+Commit `9254e521` had 1.06 TB of input in 5,850 files, and 290 store nodes of one core. At most 500 machines were available, so the 600 workers shared 200 machines of three cores;
+each was pinned to a core and limited to 3.9 GB. The hosts were contended: in 24 minutes, the median store node lost 168 s of CPU time to other tenants, and the worst 640 s.
+
+The job without injected failures ran for 740 s. It had then finished four of its seven stages with batches, and 1,939 of the 2,006 batches of the join, and it made no more progress.
+The rest could not have finished within the loan, so the machines were returned after 490 core-hours. **There is no checksum and no run with failures at this size.** The job had published nothing.
+
+| Stage | Seconds | What happened |
+|---|---|---|
+| Scans of the shipments and the keys | 122 | 97% of the batches took about 50 s. The rest waited for the store |
+| Rank the keys, and merge the result | 40; 5 | No long tail |
+| Narrow scan | About 250 | About 90% of the batches took 80 s, at up to 9.8 GB/s. The rest read from a few adjacent store nodes, which had collapsed |
+| Join | Over 317 | Workers built and stored exchange index groups themselves. Then group 264 of the store stayed unavailable |
+
+The coordinator kept its lease throughout. What failed was the bundled store under overload, and the clients' reaction to it:
+
+1. **Retries have no bound on connections.** A request to a slow node times out after 1.5 s and is repeated through another node, which forwards it to the same three replicas. One node had 7,100 connections and sent
+   almost nothing. Two replicas of group 264 reached their limit of 20,000 open files, so that they could not open their own log and bodies. One of them still reported that group as not open three minutes later. This is not fixed.
+   A node must keep descriptors for its disk and its peers, and clients must stop sending to a group that is overloaded.
+2. **A missing index group is built by every reader.** The workers' logs show them reading the records of whole groups and storing the same shards. The likely cause is that the coordinator's write failed during the outage; it logged that only
+   at debug level. The coordinator now repeats the write for five retry timeouts, and logs a failure. This was not measured on machines.
+3. **An overloaded node took its group's leadership back** about once a minute while the input was loaded, and the group was unavailable for minutes. That node was stopped before the job. A node now waits until its bodies are repaired,
+   which this commit did not have.
+
+Smaller findings: a failed probe of conditional writes left an object in the input's prefix, so the job was refused until the input was named by a glob. The ETA moved between 3 minutes and hours, because it follows the rate of the last minute.
+
+The two rehearsals could not show the first finding, because 64 workers cannot open 20,000 connections. One machine can: it needs a store node with a low limit on open files, a throttled replica and many clients.
+
+By the rate of the 64 workers, 40 TB would take 4,800 worker cores about 20 minutes (extrapolated). This run shows that the bundled store on one-core nodes does not support that extrapolation.
