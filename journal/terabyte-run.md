@@ -45,16 +45,16 @@ Their speculative attempts made it worse: a file's store group followed from its
 ## 600 workers: the job did not finish
 
 Commit `9254e521` had 1.06 TB of input in 5,850 files, and 290 store nodes of one core. At most 500 machines were available, so the 600 workers shared 200 machines of three cores;
-each was pinned to a core and limited to 3.9 GB. The hosts were contended: in 24 minutes, the median store node lost 168 s of CPU time to other tenants, and the worst 640 s.
+each was pinned to a core and limited to 3.9 GB. The hosts were contended: in 30 minutes, the median store node lost 168 s of CPU time to other tenants, and the worst 640 s.
 
-The job without injected failures ran for 740 s. It had then finished four of its seven stages with batches, and 1,939 of the 2,006 batches of the join, and it made no more progress.
-The rest could not have finished within the loan, so the machines were returned after 490 core-hours. **There is no checksum and no run with failures at this size.** The job had published nothing.
+The job without injected failures ran for 740 s. It had then finished five stages, and 1,939 of the 2,006 batches of the join, and it made no more progress.
+The rest could not have finished within the loan, so the machines were returned after 487 core-hours. **There is no checksum and no run with failures at this size.** The job had published nothing.
 
 | Stage | Seconds | What happened |
 |---|---|---|
 | Scans of the shipments and the keys | 122 | 97% of the batches took about 50 s. The rest waited for the store |
 | Rank the keys, and merge the result | 40; 5 | No long tail |
-| Narrow scan | About 250 | About 90% of the batches took 80 s, at up to 9.8 GB/s. The rest read from a few adjacent store nodes, which had collapsed |
+| Narrow scan | 241 | About 90% of the batches took 80 s, at up to 9.8 GB/s. The rest read from a few adjacent store nodes, which had collapsed |
 | Join | Over 317 | Workers built and stored exchange index groups themselves. Then group 264 of the store stayed unavailable |
 
 The coordinator kept its lease throughout. What failed was the bundled store under overload, and the clients' reaction to it:
