@@ -197,6 +197,20 @@ def test_job_id_is_refused_after_a_build_as_another_materialization(project):
     assert "Set job_key" in project.run_dbt("run --select switched", "2027-01-02", 1)
 
 
+def test_job_id_appends_again_after_a_second_build_without_job_id(project):
+    table = "{{ config(materialized='table') }} SELECT 1 AS id"
+    append = (
+        "{{ config(materialized='incremental', job_id='second', job_key='id') }}"
+        " SELECT 2 AS id"
+    )
+
+    for model in (table, append, table, append):
+        project.write_model("rebuilt", model)
+        project.run_dbt("run --select rebuilt")
+
+    assert project.read_rows("rebuilt") == [(1,), (2,)]
+
+
 def test_job_id_survives_invalid_sql_and_a_corrected_input(project):
     config = "{{ config(materialized='incremental', job_id='day-' ~ var('day')) }}"
     source = f"{project.schema}.feed"

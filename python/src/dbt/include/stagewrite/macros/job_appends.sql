@@ -19,6 +19,11 @@
 {% macro stagewrite_append_job(relation, sql, job_id) %}
   {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
   {% set build_id = modules.re.findall("'dbt[.]build-id' = '([^']*)'", definition) | join %}
+  {% if not build_id %}
+    {# A build without a job_id stores no id. Without one, the next such build would leave the script ids unchanged. #}
+    {% set build_id = invocation_id %}
+    {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "')") %}
+  {% endif %}
   {% if modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) %}
     {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
   {% else %}
