@@ -61,6 +61,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [refined-partitions](refined-partitions.md) | A large consumer divides its rows once, in place of spilling. |
 | [hot-keys](hot-keys.md) | Measured sizes select a second plan that divides a hot key. |
 | [heap-join](heap-join.md) | Partitioned joins run in the exchange's reader. |
+| [aligned-batches](aligned-batches.md) | The batches of a join hold whole partitions of both sides. |
 | [key-periods](key-periods.md) | Dense keys are exchanged by range. |
 | [position-join](position-join.md) | A join of wide rows exchanges their positions. |
 
@@ -96,8 +97,11 @@ Each entry records one design decision or check, with its options, measurements 
 | [position-check](position-check.md) | A byte of each key's hash shows that two scans number a split alike. |
 | [last-stage-size](last-stage-size.md) | Large table partitions are divided until the slots have four rounds. |
 | [cold-code](cold-code.md) | Code that runs once for each job is compiled earlier. |
+| [jvm-options](jvm-options.md) | Workers request huge pages. The coordinator keeps its second compiler, which TLS needs. |
 | [flight-sql](flight-sql.md) | Flight SQL results stream from a child process. |
+| [deployment-check](deployment-check.md) | Peers resolve names again, and dbt refuses a type that would round. |
 | [dbt-appends-after-a-build](dbt-appends-after-a-build.md) | An append is refused if a build may already hold its rows. |
+| [plain-prefixes](plain-prefixes.md) | A prefix below a directory that cannot be read is refused if a table there could own its files, unless it is declared plain. |
 
 ## Cluster
 
@@ -144,6 +148,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [store-scaling](store-scaling.md) | Responses tell clients which node holds a key. Ten times the nodes gave 7.3 to 9.3 times the throughput. |
 | [store-load](store-load.md) | Sending large files to the least busy store nodes gained nothing on 16 nodes, and was removed. |
 | [store-damage](store-damage.md) | Snapshot checksums and a store id keep one damaged or foreign directory from replacing intact replicas. |
+| [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open. |
 
 ## Measurements
 
@@ -151,6 +156,7 @@ Each entry records one design decision or check, with its options, measurements 
 |---|---|
 | [baseline](baseline.md) | The first cluster ran the reference job in 9.1 to 9.9 s on 8 cores. |
 | [peer-tuning](peer-tuning.md) | Opt-in settings made single Comet queries three times as fast or more. Trino is the faster peer in 14 TPC-H queries and 3 nightly ones. |
+| [earlier-figures](earlier-figures.md) | The benchmark figures of release 0.2.0, on which other entries rest. |
 | [suite-results](suite-results.md) | Against the faster peer, the nightly suite meets its target at 2.29x, and TPC-H misses it at 1.70x. The reference job takes 16% longer than in the previous release. |
 | [large-run](large-run.md) | 600 workers ran 250,000 small batches through node failures, with the row checksum of a single-machine run. |
 | [first-scorecard](first-scorecard.md) | Every figure and target of release 0.1.0. |
@@ -158,10 +164,16 @@ Each entry records one design decision or check, with its options, measurements 
 | [wide-exchange](wide-exchange.md) | A fixed timeout took busy workers for lost ones. After the fix, an exchange of 6,872 by 6,188 gave the right rows through node failures. |
 | [exchange-requests](exchange-requests.md) | A consumer sends one request for each worker, and reads replicated objects from their producers' disks. |
 | [exchange-recovery](exchange-recovery.md) | The coordinator recomputes a lost worker's data at once and announces the replacements; consumers keep what they fetched. |
+| [exchange-index-owner](exchange-index-owner.md) | Consumers wait for the coordinator's exchange index, and report a missing group in place of building it. |
+| [exchange-release-messages](exchange-release-messages.md) | The coordinator announces retained and released stages, so that workers do not poll the store. |
+| [worker-memory](worker-memory.md) | A worker of 1 GiB exceeded its memory by 14%. The JVMs now get a fixed minimum, and the supervisor enforces the sum. |
+| [scale-targets](scale-targets.md) | On one loaded machine, notice, small disks and batch sizes met their targets. Hot windows and lost or slow workers cost more time than theirs. |
 | [steady-losses](steady-losses.md) | After repeated losses, exchanges are replicated, so that a loss does not cascade. |
+| [store-overload](store-overload.md) | Nodes bound connections and requests, and clients pace themselves. At 100 times the saturating load, no request failed; before, over 2,000 did. |
 | [slow-store-nodes](slow-store-nodes.md) | Uploads avoid a store node that is repairing. |
 | [user-rights-and-job-scopes](user-rights-and-job-scopes.md) | A job's scope carries its user's rights and its vended credentials. |
 | [terabyte-run](terabyte-run.md) | The large deduplication and join on one-core machines. |
+| [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of 0.3.0 cost in speed, timed together. |
 
 ## Checks and reviews
 
@@ -169,6 +181,7 @@ Each entry records one design decision or check, with its options, measurements 
 |---|---|
 | [simulation](simulation.md) | A seeded simulation runs the production protocol code, and found a violation for each guard that was removed. |
 | [promise-check](promise-check.md) | Clients' recorded histories are checked against the promises under faults. The check caught three planted defects. |
+| [ledger-check](ledger-check.md) | Ledger tables extend that check to statements, refreshes, merged exchanges and automatic maintenance. It caught a planted defect of each. |
 | [store-verification](store-verification.md) | About 315,000 store operations under faults were linearizable. |
 | [store-machine-faults](store-machine-faults.md) | All 34,002 acknowledged objects were intact after power loss, a destroyed machine, a partition and full disks. |
 | [ratis-contract-check](ratis-contract-check.md) | Reading the sources of Ratis and RocksDB found faults in the store, such as a 404 for a stored key after an I/O error. |
@@ -182,7 +195,9 @@ Each entry records one design decision or check, with its options, measurements 
 | [speed-change-check](speed-change-check.md) | The speed changes gave no wrong row. One run of a `RANGE` frame did, because DuckDB reads uninitialized memory. |
 | [new-user-trial](new-user-trial.md) | Following the docs from a fresh clone found missing steps for TLS, readers and metrics. |
 | [retest-of-fixes](retest-of-fixes.md) | Independent testers (models) broke every group of the fixes for 0.3.0 at least once, mostly by regressions. |
+| [document-contradictions](document-contradictions.md) | Fourteen contradictions between the documents, and how each was resolved. |
+| [retest-of-later-fixes](retest-of-later-fixes.md) | What independent tests of the later fixes in 0.3.0 found. |
 
 ## Bugs
 
-[bugs/](bugs/README.md) has a note on the cause and the fix of each bug that release 0.3.0 addressed.
+[bugs/](bugs/README.md) lists the notes on single bugs, each with its cause and its fix.

@@ -1,6 +1,6 @@
 # The suites on separate machines
 
-[Performance](../docs/performance.md#separate-machines) has the figures.
+[The record of 0.2.0](earlier-figures.md#separate-machines) has the figures.
 
 | Measure | Target | Measured |
 |---|---|---|

@@ -50,7 +50,7 @@ CPU s after each change, one or two runs each, not alternated:
 | One Thrift protocol for all headers | | 55, 56 |
 
 Copying costs 2.5% in size: 970 MB against 946, and 1,007 for Comet. The pages of the 200 kB files have a few hundred rows and are 10 to 40% larger than new ones, so none is copied.
-[Performance](../docs/performance.md#corrections-and-table-growth) has the times.
+[The record of 0.2.0](earlier-figures.md#corrections-and-table-growth) has the times.
 
 A batch of more than 256 objects had several local files, which excluded the scan function: 11,622 files took 215 and 247 CPU s, loaded. Those local files are now joined; the gain was not measured.
 

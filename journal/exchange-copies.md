@@ -35,7 +35,7 @@ detecting a loss; they do not compare the modes' speed.
 | `workers` | 4.9 | 8, at once, because the port was closed |
 
 On 16 machines, `workers` first took 15.7 s without failures and 22.2 s with two workers lost, against 19.9 and 18.4 s for `single-copy`. Since the coordinator
-recomputes lost data at once, it is the fastest with and without losses, so it is the default ([figures](../docs/performance.md#copies-of-exchange-data)).
+recomputes lost data at once, it is the fastest with and without losses, so it is the default ([figures](earlier-figures.md#copies-of-exchange-data)).
 
 ## An even load
 

@@ -40,3 +40,28 @@ of a warm sum over 10,000 rows, on a local cluster with 8 cores.
 | The prepared statement is also described on the planning engine | 115 | 250 |
 
 In the last run, 6 of 35 queries beside the job still took over 300 ms. Four of those were among the first five, in a client that had just started.
+
+## Wide rows
+
+The coordinator held two whole messages of each result as Base64 text, and a message has at least one row. So 12 slow clients of 15 MB rows exhausted a heap of 256 MB,
+and the coordinator killed itself. By the same arithmetic, 64 such clients need about 3 GB.
+
+A lower row limit would refuse valid rows, and fewer streams would delay ordinary queries. The child now cuts each message into chunks of 1.25 MiB, and the coordinator
+reassembles a longer message only within a shared budget of 32 MiB, which it holds until gRPC has sent the message. The same 12 clients then got all their rows.
+
+## Failed writes
+
+A failed write left its job open for the 7 days of its deadline, which stops automatic compaction and pins versions. Its message advised `--restart`, which a JDBC client lacks.
+The Flight server cannot abort the job itself, because a job that fails within the first poll never reports its table. So the submission has `shouldAbortOnFailure`.
+
+## An empty batch
+
+A loader usually calls `executeBatch()` every N rows and once at its end. If that last batch is empty, the JDBC driver 19 binds nothing and sends its previous values again, so the
+last N rows were inserted twice. The request equals a deliberate repetition.
+
+| Option | Verdict |
+|---|---|
+| Ignore the repetition | It drops the rows of a deliberate one |
+| Derive the job id from the statement and its values | It needs no memory, but also refuses the values A, B, A |
+| Refuse only repeated batches of several rows | A batch of one row is still doubled |
+| Refuse the values of the statement's previous call (chosen) | A deliberate repetition needs a new prepared statement. Another coordinator, or a restarted one, does not know the previous call, so it refuses the statement |

@@ -56,7 +56,20 @@ A quantile of a type other than a number is interpolated by DuckDB too, in a sho
 
 ## Measurement
 
-[The manual](../docs/hot-keys.md#cost) has the runs. The aim was at most 25% more time than with uniform keys. Joins and deduplications meet it. A running sum took 22% to 32% more,
+These jobs read 40 million rows (1.1 GB) with 8 million keys, or with 30% of the rows in one key. They ran with `stagewrite run` and default options, on two workers of 12 slots
+that shared 10 cores of a heavily loaded machine, three times in alternation. The CPU times are medians, and every result had DuckDB's checksum.
+
+| Query | Uniform keys, s | Hot key, s | Workers' CPU, uniform; hot, s |
+|---|---|---|---|
+| Deduplication | 7.1, 4.8, 4.3 | 6.3, 5.0, 4.2 | 29; 28 |
+| Left join, hot on its optional side | 6.9, 5.0, 4.8 | 5.3, 5.1, 4.3 | 30; 26 |
+| Full join, NULL keys | 6.3, 5.4, 4.6 | 5.7, 5.5, 3.8 | 28; 26 |
+| Join, then a group by its key | 6.1, 4.6, 3.7 | 5.8, 4.7, 3.7 | 28; 26 |
+| Running sum | 6.2, 10.8, 5.0 | 8.2, 13.2, 6.5 | 34; 42 |
+| `lag` | 6.0, 8.3, 5.4 | 10.4, 10.7, 6.4 | 32; 46 |
+| `median` | 3.5, 3.4, 2.5 | 7.2, 5.4, 3.8 | 14; 24 |
+
+The aim was at most 25% more time than with uniform keys. Joins and deduplications meet it. A running sum took 22% to 32% more,
 `lag` 19% to 73%, and `median` 52% to 106%. The stage that assigns the ranges is the largest added cost. A quantile also sorts every range, although only one has its
 values: counting the rows of each range first would save that sort and the exchange. In no large stage did the slowest batch read more than 1.3 times the mean.
 

@@ -38,3 +38,10 @@ the checks and the pinned files, and it is the job whenever a rule does not appl
 that we broke in the source. The line's query then gave wrong rows within nine seeds, and the line keeps that seed. `RefreshNightsTest` ran 100 nights
 of a chain of three tables with appends, deletes, deletion vectors, new columns, rollbacks, rival appends, `compact`, `expire` and `gc`. Its 300 jobs (197 incremental, 32 unchanged and 71
 full) all equalled a full run.
+
+Two further checks ran on clusters of real processes, and compared each version, as pyiceberg read it, with DuckDB 1.5.1. Neither found a difference.
+
+- **100 nights with killed nodes,** on five small tables. 45 workers, 37 store nodes and 31 active coordinators were killed during refreshes. Rivals refreshed,
+  appended, deleted, compacted, expired and rolled back at the same time. Of the 528 versions, 335 were incremental, 79 unchanged and 114 full.
+- **30 queries over eight nights,** on 2 GB of Iceberg, Parquet, CSV and JSON, with one key and NULL in 30% of the rows each. The nights had late rows, rewritten and
+  removed days, `MERGE` with deletion vectors, `ALTER`, a rollback, `compact`, `expire` and `gc`. Most used `--incremental=required`, since a hot key in every file makes a full run cheaper.

@@ -65,3 +65,21 @@ Background copies might still pay between about 50 and 500 GB, where a job lasts
 - On 24 one-core workers and 10 store nodes, a job of 21 GB took 94 s direct, and 313 s with `size-scale=50`, with the same checksum. The scale gave it 12,380 merge batches
   of 1.4 MB, and each read a range of one index table, which overloaded that object's three nodes. Tables are now stored in shards of 256 KiB, which a worker caches.
   That run has not been repeated.
+
+## Plans at 40 and 400 TB
+
+These are decisions from synthetic records of the estimated sizes, with default options and ids that do not order the input. No batch ran.
+The commands are `dry-run --unordered-ids --stages`, and the same with `--files 2500000 --slots 48000`.
+
+| Query and input | Merge batches | Consumers | Largest batch | Objects that a consumer reads | Live heap after a stage |
+|---|---|---|---|---|---|
+| `events_with_shipments`, 40 TB | 57,675 | 48,000 | 480 MB | 94 | 116 MB |
+| `deduplicate_events`, 40 TB | 73,419 and 38,160 | 67,200 and 83,334 | 480 MB | 83 and 50 | 142 MB |
+| `top_customers`, 40 TB | 149 | 185 | 480 MB | 88 | 61 MB |
+| `events_with_shipments`, 400 TB | 528,000 | 480,000 | 480 MB | 371 | 452 MB |
+
+All 13 nightly queries were planned and decided at 40 TB in a heap of 2 GB, with no batch above 480 MB. The 400 TB query had 8 GB; it planned in 53 s, and its
+longest decision took 14 s. The scheduler's memory is not included.
+
+On one loaded machine, with one worker of 8 slots and a heap of 3 GB, `top_customers` ran with its sizes chosen for 4,800 slots. It took 33 s with 9,600 producers
+of 9,000 rows, and 105 s with 83,334 producers of 100 rows. Both results had DuckDB's checksum.

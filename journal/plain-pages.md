@@ -79,7 +79,7 @@ Three alternating invocations of the whole job on an otherwise idle 8-core VM ga
 The side-by-side comparison at `378ff130` gave the same 23%: 9.0 CPU s (7.7 to 10.8) against 7.3 (6.4 to 7.7).
 
 The `output` suite has a target of 2x Comet for each query, with no larger output. Two series of three runs on that VM;
-[Performance](../docs/performance.md#large-outputs) has the times of the second. All outputs are smaller than Comet's.
+[The record of 0.2.0](earlier-figures.md#large-outputs) has the times of the second. All outputs are smaller than Comet's.
 
 | Query | `286de92a` | `5d02263d` | Status | The worker's profile |
 |---|---|---|---|---|

@@ -42,4 +42,8 @@ A failover in the last stage of a 308 GB job left its profile with no measuremen
 
 The same job showed "0 rows, 0.0 MB/s" and no ETA for 100 of its 140 s, because only published rows counted and later stages had no batch count.
 Progress now counts the bytes that batches read. A stage that has not started has the planner's estimate, corrected by the ratio of output to input that its
-dependencies have measured. The ETA assumes that later stages read at the rate of the last minute.
+dependencies have measured. The ETA first assumed that later stages read at the rate of the last minute.
+
+In the [run of 1 TB](terabyte-run.md), that rate fell almost to 0 in each stage's tail, and the ETA moved between 3 minutes and hours. It now uses the mean rate since the job's first progress,
+which includes the earlier tails. In `ProgressBarTest`, half of a job takes 100 s and a tail then runs 500 times more slowly for 200 s: the ETA grows from 100 s to 298 s, where the
+old rule gives 14 hours (calculated). The cost is that it follows added workers slowly. The larger of both rates would follow them, but would be too low after every fast scan. The displayed rate is still that of the last minute.

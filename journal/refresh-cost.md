@@ -26,6 +26,31 @@ The sample misses scattered rows that are spread thinly over thousands of change
 The first version also used shares below a tenth. Their sampling error made `events_with_shipments` choose `event_time` as its key, which wrote
 2.9%, 3.8% and 4.6% of the table on three nights, against 2.2% to 2.8%. Such shares now count as 0.
 
+The sample was first read only for a column whose row groups overlap by at most a quarter. With 40 days of history, late rows made them overlap by more,
+but by less than the half at which a refresh is refused. `deduplicate_events` then refreshed the scattered keys, and read 255% of a full run's bytes. The
+two limits are now one, and only the share beyond the overlap counts, since the estimate already has that.
+
+## Large CSV feeds
+
+A refresh is full if an unchanged CSV file is read with other value formats. The plan states those only for sampled files, and each new file
+moves the sample of a feed above 256 MB. So a file that entered or left the sample counted as changed: on a feed of 480 MB, all ten queries that read it
+ran in full on the sixth night. The planner now reads the head of such a file, as a worker would, and compares the formats that apply.
+
+## A full run that seemed to read 171% to 179%
+
+On the nights when `changes_since_yesterday` chose a full run, one run of the benchmark counted that much of a plain full run's bytes. We suspected the
+planner's sample, and could not reproduce it. Each figure is one run.
+
+| Input | Plain full run, MB | Full run chosen by `--incremental`, MB |
+|---|---|---|
+| The benchmark with 40 days of 20,000 shipments | 35.8 | 31.9 to 34.5 on seven nights |
+| Two versions of 40 million rows in 16 files | 261.3 | 259.0 to 261.5 on three nights |
+| The first input, with `--exchange single-copy` | 71.1 | 69.2 and 70.0 |
+
+The benchmark counts every byte that the store sends. A worker with less than 16 GiB of free disk [moves its exchange to the store](../docs/exchange.md#copies),
+and the last row shows what that does to this query, with or without `--incremental`. That is the likely cause, but the logs of that run are gone, and it was
+not repeated at 365 days.
+
 ## Stored keys for chains
 
 Each refresh stored its keys, so that the next table could skip copied rows without comparing them. Three nights of `changes_since_yesterday` took 4.9, 7.4

@@ -1,6 +1,6 @@
 # The query suites against their targets
 
-[Benchmark suites](../docs/benchmark-suites.md#results) has the method and each query's times, for commit `32101ef0` on 8 cores.
+[The record of 0.2.0](earlier-figures.md#results-of-the-suites) has the method and each query's times, for commit `32101ef0` on 8 cores.
 A pair is the geometric mean and the worst speedup over the faster of Comet and Trino.
 
 | Case | Target | Aim | Measured | Status |

@@ -60,10 +60,10 @@ The rest could not have finished within the loan, so the machines were returned 
 The coordinator kept its lease throughout. What failed was the bundled store under overload, and the clients' reaction to it:
 
 1. **Retries have no bound on connections.** A request to a slow node times out after 1.5 s and is repeated through another node, which forwards it to the same three replicas. One node had 7,100 connections and sent
-   almost nothing. Two replicas of group 264 reached their limit of 20,000 open files, so that they could not open their own log and bodies. One of them still reported that group as not open three minutes later. This is not fixed.
+   almost nothing. Two replicas of group 264 reached their limit of 20,000 open files, so that they could not open their own log and bodies. One of them still reported that group as not open three minutes later. [store-overload](store-overload.md) has the later fix.
    A node must keep descriptors for its disk and its peers, and clients must stop sending to a group that is overloaded.
 2. **A missing index group is built by every reader.** The workers' logs show them reading the records of whole groups and storing the same shards. The likely cause is that the coordinator's write failed during the outage; it logged that only
-   at debug level. The coordinator now repeats the write for five retry timeouts, and logs a failure. This was not measured on machines.
+   at debug level. Now [only the coordinator stores a group](exchange-index-owner.md). This was not measured on machines.
 3. **An overloaded node took its group's leadership back** about once a minute while the input was loaded, and the group was unavailable for minutes. That node was stopped before the job. A node now waits until its bodies are repaired,
    which this commit did not have.
 

@@ -55,3 +55,10 @@ Copying 4 GB of CSV to a table ran at 39 to 50 MB/s for each core on a busy mach
 only 20. The profile is flat: 42% is Java, of which finding cells takes 8 points and total words 6; 30% is DuckDB, and 14% the kernel.
 Writing the local Parquet without dictionaries gained nothing, and was reverted. Remembering the latest name with a total word, such as that
 carrier's, spares a pattern that had a fifth of the Java samples, but its gain in wall time was within the noise.
+
+The later figures below are wall times of `stagewrite run --sql 'FROM s'` without a cluster, including its start, on an AMD EPYC machine with local files.
+
+| Input | Cores | Seconds in three runs | MB/s for each core |
+|---|---|---|---|
+| One CSV file of 10.5 GB with nine columns | 8 | 19.3, 19.7, 22.0 | 60 to 68 |
+| One JSON file of 0.85 GB with eight columns | 4, on a busy machine | 6.3, 6.5, 7.0 | 30 to 33 |

@@ -22,7 +22,7 @@ With all but the fourth, the job took 104 s and recomputed nothing. The changes 
 ## 600 workers
 
 One of 600 machines was lost before the measured run. A first run, of 4,800 by 4,800, was aborted after that exchange, to add the fourth change.
-[Performance](../docs/performance.md#600-workers) has the second run.
+[The record of 0.2.0](earlier-figures.md#600-workers) has the second run.
 
 | Second | Event |
 |---|---|

@@ -7,3 +7,6 @@ freight:
       threads: 4
       inputs:
         landing.events: "{{ env_var('FREIGHT_EVENTS') }}"
+      # The first night's weights are whole numbers, so the inferred type would be BIGINT.
+      csv_options:
+        landing.events: ["type.weight_kg=DECIMAL(9,2)"]

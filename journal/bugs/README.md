@@ -1,6 +1,6 @@
-# Bugs fixed in 0.3.0
+# Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test. [Their cost in speed](../cost-of-correctness-fixes.md) was measured together.
+Release 0.3.0 addressed most of these. Each entry says who found the bug, how it showed, its cause, its fix and its test. [Their cost in speed](../cost-of-correctness-fixes.md) was measured together.
 
 | Entry | Bug |
 |---|---|
@@ -41,6 +41,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-states-before-pointer](copy-states-before-pointer.md) | A copy that did not finish left committed jobs in its target |
 | [correction-skips-file](correction-skips-file.md) | Corrections skipped files |
 | [correlated-inequality](correlated-inequality.md) | A correlated subquery read the inner column for the outer one |
+| [correlated-quantified-comparison](correlated-quantified-comparison.md) | A correlated comparison with ANY or ALL used another order |
 | [credentials-after-rename](credentials-after-rename.md) | Vended credentials were not renewed after a rename |
 | [csv-declared-types](csv-declared-types.md) | A declared CSV type changed values |
 | [csv-empty-column](csv-empty-column.md) | An empty CSV column failed a load without a remedy |
@@ -158,6 +159,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [stale-replica-health](stale-replica-health.md) | A stale replica reported ready |
 | [startup-cache-deleted](startup-cache-deleted.md) | A command deleted the startup cache of running nodes |
 | [status-pages](status-pages.md) | The status and job pages stated false outcomes |
+| [store-close-hangs](store-close-hangs.md) | Closing an embedded store node hung |
 | [stored-check-after-copy](stored-check-after-copy.md) | A stored check did not find its table after a copy to another name |
 | [stored-check-earlier-release](stored-check-earlier-release.md) | Release 0.1.0 committed without running a stored check |
 | [stored-check-set-during-commit](stored-check-set-during-commit.md) | A stored check that was set during a commit was skipped |
@@ -298,6 +300,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [retained-log-fills-returning-node](retained-log-fills-returning-node.md) | The log that was kept for a full node filled its disk |
 | [stalled-uploads-hold-permits](stalled-uploads-hold-permits.md) | Stalled senders blocked every large upload for 5 minutes |
 | [airflow-removed-task-search](airflow-removed-task-search.md) | The search for renamed tasks failed two valid Airflow tasks |
+| [compaction-estimate](compaction-estimate.md) | Automatic compaction took the whole table for the size of its rewrite |
+| [silent-worker-holds-share](silent-worker-holds-share.md) | A job waited for a silent worker while other jobs ran |
+| [rewrite-erases-restored-column](rewrite-erases-restored-column.md) | A rewrite erased a column that a rollback had restored |
 | [compact-rewrites-long-sort-keys](compact-rewrites-long-sort-keys.md) | compact does not converge on sort strings that share 16 characters |
 | [csv-total-of-two-amounts](csv-total-of-two-amounts.md) | An unlabelled total of two long amounts was published |
 | [delete-evaluates-skipped-operand](delete-evaluates-skipped-operand.md) | A delete failed on an operand that its condition skips |

@@ -5,6 +5,7 @@ volume. A hosts file stands for the cluster's DNS.
 """
 
 import base64
+import itertools
 import random
 import re
 import ssl
@@ -28,6 +29,7 @@ class LocalPods:
         self.directory = directory
         # The ports are fixed, so concurrent test runs need different addresses.
         self.subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        self.address_numbers = itertools.count(1)
         self.pods = {}
         self.hosts_file = directory / "hosts"
         self.hosts_file.write_text("127.0.0.1 localhost\n")
@@ -40,7 +42,7 @@ class LocalPods:
         workload = self.get_object(workload_name)
         created = []
         for index in range(count or workload["spec"]["replicas"]):
-            address = f"{self.subnet}.{len(self.pods) + 1}"
+            address = f"{self.subnet}.{next(self.address_numbers)}"
             service = workload["spec"].get("serviceName")
             name = f"{workload['metadata']['name']}-{index if service else address}"
             host = (
@@ -54,6 +56,16 @@ class LocalPods:
             self.pods[name] = pod
             created.append(pod)
         return created
+
+    def replace_pod(self, pod):
+        """Starts a pod again with its name and volumes, on a new address."""
+        pod.process.terminate()
+        pod.process.wait()
+        address = f"{self.subnet}.{next(self.address_numbers)}"
+        hosts = self.hosts_file.read_text()
+        self.hosts_file.write_text(hosts.replace(f"{pod.address} ", f"{address} "))
+        pod.address = address
+        pod.start_process()
 
     def kill_pods(self):
         for pod in self.pods.values():
@@ -94,7 +106,7 @@ class Pod:
                 "PATH": f"{PROJECT_DIRECTORY / 'bin'}:{BASE_VARIABLES['PATH']}",
                 "JAVA_TOOL_OPTIONS": f"-Djdk.net.hosts.file={pods.hosts_file}"
                 " -Dvertx.disableDnsResolver=true -XX:ActiveProcessorCount=2"
-                " -XX:MaxRAM=4g -XX:TieredStopAtLevel=1",
+                " -Dsun.net.inetaddr.ttl=1 -XX:MaxRAM=4g -XX:TieredStopAtLevel=1",
             }
         )
 
@@ -126,14 +138,18 @@ class Pod:
                 command, env=self.variables, stdout=log, stderr=log
             )
 
+    def create_tls_context(self):
+        context = ssl.create_default_context(cafile=self.variables["STAGEWRITE_TLS_CA"])
+        # Helm's certificates have no authority key identifier.
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        return context
+
     def send_request(self, path, **headers):
         """Like the kubelet, it does not verify the host name."""
         (port,) = (port for port in self.container["ports"] if port["name"] == "http")
         scheme = self.container["readinessProbe"]["httpGet"]["scheme"].lower()
-        context = ssl.create_default_context(cafile=self.variables["STAGEWRITE_TLS_CA"])
+        context = self.create_tls_context()
         context.check_hostname = False
-        # Helm's certificates have no authority key identifier.
-        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
         with urllib3.PoolManager(ssl_context=context, assert_hostname=False) as pool:
             url = f"{scheme}://{self.address}:{port['containerPort']}{path}"
             return pool.request("GET", url, headers=headers, retries=False, timeout=30)

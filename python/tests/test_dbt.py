@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from dbt.adapters.stagewrite.column_types import is_lossless_conversion
 from local_cluster import PROJECT_DIRECTORY
 
 
@@ -18,6 +19,7 @@ class Project:
     def __init__(self, cluster, directory):
         self.directory = shutil.copytree(PROJECT_DIRECTORY / "examples/dbt", directory)
         self.schema = f"freight_{uuid.uuid4().hex}"
+        self._cluster = cluster
         self._client = cluster.create_client()
         self._variables = {
             **cluster.variables,
@@ -46,6 +48,16 @@ class Project:
 
     def run_sql(self, sql):
         return self._client.run_sql(sql)
+
+    def publish_version(self, name):
+        """Return the location of a table, and a new version with the same rows."""
+        job = self.run_sql(f"COMMENT ON TABLE {self.schema}.{name} IS 'kept'").job
+        return job.key.table, job.result.version
+
+    def roll_back(self, table, version):
+        self._cluster.run_command(
+            "rollback", "--table", table, "--version", str(version)
+        )
 
     def read_rows(self, name, columns="*"):
         sql = f"SELECT {columns} FROM {self.schema}.{name} ORDER BY ALL"
@@ -115,6 +127,63 @@ def test_changes_the_type_and_the_columns_of_a_model(project):
         project.run_dbt("run --select changing")
 
     assert project.read_rows("changing") == [(1, None), (2, "y")]
+
+
+@pytest.mark.parametrize(
+    "options", ["unique_key='id'", "job_id='values-' ~ var('day')"]
+)
+def test_value_that_the_table_would_round_is_refused(project, options):
+    def run_model(day, value, expected_status=0):
+        config = f"{{{{ config(materialized='incremental', {options}) }}}}"
+        project.write_model("fees", f"{config} SELECT {day} AS id, {value} AS fee")
+        return project.run_dbt("run --select fees", f"2027-01-0{day}", expected_status)
+
+    run_model(1, "1.5")
+
+    output = run_model(2, "2.25", expected_status=1)
+
+    assert "has the type DECIMAL(3,2)" in output
+    run_model(2, "2")
+    assert project.read_rows("fees") == [(1, "1.5"), (2, "2.0")]
+
+
+def test_value_that_a_snapshot_would_round_is_refused(project):
+    (project.directory / "snapshots/fees.sql").write_text(
+        "{% snapshot fees %}{{ config(unique_key='id', strategy='check', check_cols='all') }}"
+        "SELECT 1 AS id, {{ var('day') }} AS fee{% endsnapshot %}"
+    )
+    project.run_dbt("snapshot --select fees", "1")
+
+    output = project.run_dbt("snapshot --select fees", "1.25", expected_status=1)
+
+    assert "has the type DECIMAL(3,2)" in output
+    assert project.read_rows("fees", "fee") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("model_type", "table_type", "expected"),
+    [
+        ("HUGEINT", "DECIMAL(38,0)", True),
+        ("DECIMAL(38,2)", "DECIMAL(9,2)", True),
+        ("DECIMAL(9,0)", "BIGINT", True),
+        ("DECIMAL(9,2)", "DOUBLE", True),
+        ('"NULL"', "STRUCT(a DATE)", True),
+        ("ENUM('a', 'b c')", "VARCHAR", True),
+        ("TIMESTAMP_NS", "TIMESTAMP", True),
+        ("DATE", "TIMESTAMP WITH TIME ZONE", True),
+        ("STRUCT(a TINYINT[2], b JSON)", "STRUCT(A INTEGER[], b VARCHAR)", True),
+        ("DECIMAL(9,1)", "BIGINT", False),
+        ("DOUBLE", "DECIMAL(18,2)", False),
+        ("DOUBLE", "FLOAT", False),
+        ("VARCHAR", "BIGINT", False),
+        ("TIMESTAMP", "DATE", False),
+        ("TIMESTAMP WITH TIME ZONE", "TIMESTAMP", False),
+        ("DECIMAL(9,3)[]", "DECIMAL(9,2)[]", False),
+        ("STRUCT(a DATE, b DATE)", "STRUCT(a DATE)", False),
+    ],
+)
+def test_conversion_is_lossless(model_type, table_type, expected):
+    assert is_lossless_conversion(model_type, table_type) == expected
 
 
 def test_append_that_only_mentions_its_table_is_refused(project):
@@ -211,6 +280,55 @@ def test_job_id_appends_again_after_a_second_build_without_job_id(project):
     assert project.read_rows("rebuilt") == [(1,), (2,)]
 
 
+def test_job_id_appends_again_after_a_rollback(project):
+    project.run_dbt("run --select events")
+    table, version = project.publish_version("events")
+    project.run_dbt("run --select events", "2027-01-02")
+    project.roll_back(table, version)
+
+    for _ in range(2):
+        project.run_dbt("run --select events", "2027-01-02")
+
+    assert project.read_rows("events", "count(*)") == [(4,)]
+
+
+def test_job_ids_append_once_after_a_rollback_of_a_build(project):
+    project.write_model(
+        "days",
+        "{{ config(materialized='incremental', job_id=var('day'), job_key='day') }}"
+        " SELECT '{{ var('day') }}' AS day",
+    )
+    project.run_dbt("run --select days")
+    table, version = project.publish_version("days")
+    project.run_dbt("run --select days --full-refresh", "2027-01-02")
+    project.roll_back(table, version)
+
+    project.run_dbt("run --select days", "2027-01-02")
+    output = project.run_dbt("run --select days", expected_status=1)
+
+    assert "already has rows" in output
+    assert project.read_rows("days") == [("2027-01-01",), ("2027-01-02",)]
+
+
+def test_job_id_appends_after_a_rollback_of_an_interrupted_build(project):
+    project.write_model(
+        "days",
+        "{{ config(materialized='incremental', job_id=var('day'), job_key='day') }}"
+        " SELECT '{{ var('day') }}' AS day",
+    )
+    project.run_dbt("run --select days")
+    # A rollback keeps these properties of a build that ended before its mark.
+    project.run_sql(
+        f"ALTER TABLE {project.schema}.days"
+        " SET ('dbt.build-id' = 'interrupted', 'dbt.build-job-id' = '2027-01-02')"
+    )
+
+    for _ in range(2):
+        project.run_dbt("run --select days", "2027-01-02")
+
+    assert project.read_rows("days") == [("2027-01-01",), ("2027-01-02",)]
+
+
 def test_job_id_survives_invalid_sql_and_a_corrected_input(project):
     config = "{{ config(materialized='incremental', job_id='day-' ~ var('day')) }}"
     source = f"{project.schema}.feed"
@@ -218,7 +336,8 @@ def test_job_id_survives_invalid_sql_and_a_corrected_input(project):
     project.write_model("typed", f"{config} SELECT 1 AS id")
     project.run_dbt("run --select typed")
     for column in ("misspelled", "id"):
-        project.write_model("typed", f"{config} SELECT {column} FROM {source}")
+        query = f"SELECT {column}::INTEGER AS id FROM {source}"
+        project.write_model("typed", f"{config} {query}")
         project.run_dbt("run --select typed", "2027-01-02", expected_status=1)
 
     project.run_sql(f"UPDATE {source} SET id = '2'")

@@ -50,6 +50,21 @@ def unpack_archive(directory):
     return installation
 
 
+def list_package_files(directory):
+    return {
+        path.relative_to(directory)
+        for package in ("stagewrite", "dbt")
+        for path in (directory / package).rglob("*")
+        if path.is_file() and path.suffix != ".pyc"
+    }
+
+
+def test_archive_has_the_dbt_example(tmp_path):
+    example_directory = unpack_archive(tmp_path) / "examples/dbt"
+    for name in ("dbt_project.yml", "profiles.yml", "models", "seeds", "events"):
+        assert (example_directory / name).exists()
+
+
 def test_links_of_the_archive_work(tmp_path):
     installation = unpack_archive(tmp_path)
     links = [
@@ -79,4 +94,6 @@ def test_installed_package_runs_job(cluster, table, tmp_path, create_requirement
     expected_version = re.search("<revision>(.+)</revision>", pom)[1]
     expected_file = site_directory / "stagewrite/__init__.py"
     assert output.splitlines() == ["3", expected_version, str(expected_file)]
-    assert expected_file.with_name("py.typed").exists()
+    assert list_package_files(site_directory) == list_package_files(
+        PROJECT_DIRECTORY / "python/src"
+    )

@@ -15,6 +15,8 @@ from trino.exceptions import TrinoQueryError
 from local_cluster import BASE_VARIABLES, PROJECT_DIRECTORY, LocalCluster, wait_until
 from trino_server import start_trino
 
+LAST_TESTED_RELEASE_WITHOUT_VECTORS = 476
+
 # For each type, one value in DuckDB's and in Trino's syntax.
 LITERALS_BY_COLUMN = {
     "a_boolean": ("true", "true"),
@@ -165,6 +167,37 @@ def test_lists_tables_and_reads_each_version(cluster, trino):
     assert trino.run_sql("SHOW TABLES FROM stagewrite.ports") == [["calls"]]
     with pytest.raises(TrinoQueryError, match="TABLE_NOT_FOUND"):
         trino.run_sql("TABLE stagewrite.ports.missing")
+
+
+def test_reads_files_of_earlier_schemas(client, trino):
+    client.run_sql("""
+        CREATE TABLE altered AS SELECT 1 AS old_id, 'dropped' AS port, {'x': 1} AS point;
+        ALTER TABLE altered RENAME old_id TO id;
+        ALTER TABLE altered ALTER id TYPE BIGINT;
+        ALTER TABLE altered DROP port;
+        ALTER TABLE altered ADD port VARCHAR;
+        ALTER TABLE altered ADD point.y INTEGER;
+        INSERT INTO altered VALUES (2, {'x': 2, 'y': 3}, 'Oslo')""")
+
+    assert trino.run_sql(
+        "SELECT id, port, point.x, point.y FROM stagewrite.default.altered ORDER BY id"
+    ) == [[1, None, 1, None], [2, "Oslo", 2, 3]]
+
+
+def test_applies_deletion_vectors_or_fails(client, trino):
+    client.run_sql("""
+        CREATE TABLE vectors WITH (
+          'format-version' = 3, 'write.delete.mode' = 'merge-on-read'
+        ) AS SELECT range AS id FROM range(6);
+        DELETE FROM vectors WHERE id % 2 = 0""")
+
+    query = "TABLE stagewrite.default.vectors ORDER BY id"
+    [[release]] = trino.run_sql("SELECT version()")
+    if int(release.partition("-")[0]) <= LAST_TESTED_RELEASE_WITHOUT_VECTORS:
+        with pytest.raises(TrinoQueryError, match="Failed to load table|PUFFIN"):
+            trino.run_sql(query)
+    else:
+        assert trino.run_sql(query) == [[1], [3], [5]]
 
 
 def test_keeps_versions_valid_after_refused_write_and_orphan_removal(cluster, trino):

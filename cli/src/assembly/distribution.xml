@@ -32,13 +32,18 @@
         <include>deploy/**</include>
         <include>pom.xml</include>
         <include>pyproject.toml</include>
-        <include>python/src/**/*.py</include>
-        <include>python/src/**/py.typed</include>
+        <include>python/src/**</include>
         <include>benchmarks/src/main/resources/peers/*.properties</include>
         <include>examples/airflow/*.py</include>
+        <include>examples/dbt/**</include>
         <include>examples/java-api/pom.xml</include>
         <include>examples/java-api/src/**</include>
       </includes>
+      <excludes>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>examples/dbt/target/**</exclude>
+        <exclude>examples/dbt/logs/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

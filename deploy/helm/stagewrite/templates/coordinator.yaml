@@ -1,4 +1,5 @@
 {{- $role := list . "coordinator" -}}
+{{- $sqlPort := .Values.coordinator.sqlPort -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {{- include "stagewrite.metadata" $role | nindent 2 }}
@@ -19,8 +20,15 @@ spec:
             {{- if .Values.usersSecret }}
             - --users=/etc/stagewrite/users/users.json
             {{- end }}
+            {{- if $sqlPort }}
+            - --sql-port={{ $sqlPort }}
+            {{- end }}
           args: {{ toJson .Values.coordinator.arguments }}
-          ports: [{name: http, containerPort: 8100}]
+          ports:
+            - {name: http, containerPort: 8100}
+            {{- if $sqlPort }}
+            - {name: sql, containerPort: {{ $sqlPort }}}
+            {{- end }}
           resources: {{ toJson .Values.coordinator.resources }}
 ---
 {{ include "stagewrite.headlessService" $role }}
@@ -34,4 +42,8 @@ metadata:
   name: {{ .Release.Name }}
 spec:
   selector: {{- include "stagewrite.selector" $role | nindent 4 }}
-  ports: [{name: http, port: 8100}]
+  ports:
+    - {name: http, port: 8100}
+    {{- if $sqlPort }}
+    - {name: sql, port: {{ $sqlPort }}}
+    {{- end }}

@@ -11,12 +11,15 @@ from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.contracts.connection import AdapterResponse
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.clients.agate_helper import table_from_data_flat
+from dbt_common.exceptions import DbtRuntimeError
 
+from dbt.adapters.stagewrite.column_types import is_lossless_conversion
 from dbt.adapters.stagewrite.connections import (
     WAREHOUSE_DATABASE,
     StagewriteConnectionManager,
     create_response,
 )
+from stagewrite import StatementResult
 
 _CATALOG_COLUMNS = [
     "table_database",
@@ -30,6 +33,10 @@ _CATALOG_COLUMNS = [
     "column_type",
     "column_comment",
 ]
+
+
+def _is_rolled_back(state: StatementResult) -> bool:
+    return state.job is not None and state.job.phase == "ROLLED_BACK"
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -101,7 +108,24 @@ class StagewriteAdapter(SQLAdapter):
         return self._describe_columns(f"FROM ({sql}\n)")
 
     def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
-        """A string has no maximum length that could be raised."""
+        """Check the new rows of a snapshot. A string has no maximum length to raise."""
+        self.check_column_types(str(current), f"FROM {goal}")
+
+    @available
+    def check_column_types(self, table: str, sql: str) -> None:
+        """Raise if writing the rows of `sql` to `table` could round or truncate a value."""
+        table_types = {
+            column.name.lower(): column.dtype
+            for column in self._describe_columns(table)
+        }
+        for column in self.get_column_schema_from_query(sql):
+            table_type = table_types.get(column.name.lower(), column.dtype)
+            if not is_lossless_conversion(column.dtype, table_type):
+                raise DbtRuntimeError(
+                    f"The column {column.name} has the type {column.dtype}, whose values"
+                    f" could change as {table_type}, its type in {table}. Cast it in the"
+                    " model, or build the table again with a wider type"
+                )
 
     @available
     def refresh_table(self, sql: str) -> AdapterResponse:
@@ -128,13 +152,24 @@ class StagewriteAdapter(SQLAdapter):
 
     @available
     def append_once(self, sql: str, job_id: str, build_id: str) -> AdapterResponse:
-        """Run `sql` under an id that names `job_id` and `build_id`, and no invocation."""
+        """Run `sql` once for `job_id` and `build_id`, and again after each rollback."""
         # The id refuses any other text, so invalid SQL must fail before it is recorded.
         self._explain_statement(sql)
+        while _is_rolled_back(state := self._run_once(sql, job_id, build_id)):
+            build_id += " again"
+        return create_response(state)
+
+    @available
+    def mark_build(self, sql: str, build_id: str) -> bool:
+        """Run `sql` once for `build_id`. Return False if a rollback has undone it."""
+        return not _is_rolled_back(self._run_once(sql, "dbt-build-mark", build_id))
+
+    def _run_once(self, sql: str, job_id: str, build_id: str) -> StatementResult:
         digest = hashlib.sha256(build_id.encode()).hexdigest()[:16]
-        return create_response(
-            self.connections.run_script(sql, f"{job_id}-{digest}", should_restart=True)
+        state: StatementResult = self.connections.run_script(
+            sql, f"{job_id}-{digest}", should_restart=True
         )
+        return state
 
     def _explain_statement(self, sql: str) -> dict[str, Any]:
         plan: dict[str, Any] = self.connections.run_script(f"EXPLAIN {sql}").explanation

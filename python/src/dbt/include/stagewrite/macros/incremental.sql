@@ -16,6 +16,7 @@
   {% elif not is_incremental() %}
     {% call statement("main") %}{{ create_table_as(false, relation, sql) }}{% endcall %}
   {% else %}
+    {% do adapter.check_column_types(relation | string, sql) %}
     {% set columns = stagewrite_match_columns(relation, sql) %}
     {% set script %}
       {% if strategy == "append" %}

@@ -3,6 +3,7 @@
     dbt.build-id             differs for each build, and is part of the script id of each later append
     dbt.build-job-id         the job_id of the build
     dbt.single-job-build-id  equals dbt.build-id if the build contains only the data of its own job_id
+    dbt.marked-build-id      equals dbt.build-id after stagewrite_mark_build
 #}
 {% macro stagewrite_build_job_table(relation, sql, job_id) %}
   {% set build_sql = render(model.raw_code) %}
@@ -11,23 +12,32 @@
     {{ stagewrite_format_clauses({"dbt.build-id": invocation_id, "dbt.build-job-id": job_id}) }} AS {{ sql }}
   {% endcall %}
   {% do adapter.cache_added(relation) %}
-  {% if not config.get("full_refresh") and adapter.render_without_full_refresh(context, model.raw_code) == build_sql %}
-    {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.single-job-build-id' = '" ~ invocation_id ~ "')") %}
-  {% endif %}
+  {% set is_single_job_build = not config.get("full_refresh") and adapter.render_without_full_refresh(context, model.raw_code) == build_sql %}
+  {% do stagewrite_mark_build(relation, invocation_id, is_single_job_build) %}
+{% endmacro %}
+
+{# A rollback keeps table properties. This publishes one version after each build, and returns false if a rollback has undone it. #}
+{% macro stagewrite_mark_build(relation, build_id, is_single_job_build) %}
+  {% set properties = "'dbt.marked-build-id' = '" ~ build_id ~ "'" ~ (", 'dbt.single-job-build-id' = '" ~ build_id ~ "'" if is_single_job_build else "") %}
+  {{ return(adapter.mark_build("ALTER TABLE " ~ relation ~ " SET (" ~ properties ~ ")", relation ~ build_id)) }}
 {% endmacro %}
 
 {% macro stagewrite_append_job(relation, sql, job_id) %}
   {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
   {% set build_id = modules.re.findall("'dbt[.]build-id' = '([^']*)'", definition) | join %}
-  {% if not build_id %}
-    {# A build without a job_id stores no id. Without one, the next such build would leave the script ids unchanged. #}
-    {% set build_id = invocation_id %}
-    {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "')") %}
+  {% set is_single_job_build = "'dbt.single-job-build-id' = '" ~ build_id ~ "'" in definition %}
+  {# A mark that follows the build later cannot show whether a rollback came between them. #}
+  {% set is_marked = "'dbt.marked-build-id' = '" ~ build_id ~ "'" in definition %}
+  {% if not is_marked or not stagewrite_mark_build(relation, build_id, is_single_job_build) %}
+    {# The rows are of an unknown build. It needs an id, or the next such build would leave the script ids unchanged. #}
+    {% set build_id, is_single_job_build, definition = invocation_id, false, "" %}
+    {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}
+    {% do stagewrite_mark_build(relation, build_id, false) %}
   {% endif %}
   {% if modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) %}
     {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
   {% else %}
-    {% set is_single_job_build = "'dbt.single-job-build-id' = '" ~ build_id ~ "'" in definition %}
+    {% do adapter.check_column_types(relation | string, sql) %}
     {% set query = sql if is_single_job_build else stagewrite_format_key_check(relation, sql, job_id) %}
     {% set script = "INSERT INTO " ~ relation ~ " BY NAME FROM (" ~ query ~ "\n)" %}
     {% do write(script) %}

@@ -1,4 +1,4 @@
-/** The embedded DuckDB instance and SQL text helpers. */
+/** The embedded DuckDB instance and the formatting of SQL text. */
 @NullMarked
 package dev.stagewrite.engine;
 

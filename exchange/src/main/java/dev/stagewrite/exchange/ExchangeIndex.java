@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -33,10 +32,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the segments and sizes that the records of a job's batches state. The first process that
- * needs a group of records stores it as an {@link IndexGroup}, which the others read instead.
- * Records never change, so every copy has the same content, and a lost or damaged one is built
- * again. Thread-safe.
+ * Finds the segments and sizes that the records of a job's batches state. It reads them as {@link
+ * IndexGroup}s, which in a cluster only the coordinator builds and stores
+ * (journal/exchange-index-owner.md). Records never change, so every copy has the same content.
+ * Thread-safe.
  */
 final class ExchangeIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeIndex.class);
@@ -49,38 +48,42 @@ final class ExchangeIndex {
   /** A merge batch needs only the groups of its producers, so a worker need not keep them all. */
   private static final long CACHE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  /**
-   * Each attempt lasts for the store client's retry timeout. If a group stays missing, hundreds of
-   * readers build and store it at once, which overloads the store nodes that have just failed.
-   */
-  private static final int STORE_ATTEMPT_COUNT = 5;
-
   private final JobStages stages;
   private final Job job;
+  private final IndexAccess access;
   private final IndexTables tables;
   private final int groupSize;
   private final int maximumInlineBytes;
-  private final Cache<GroupKey, IndexGroup> groups =
+  private final Cache<IndexGroupId, IndexGroup> groups =
       Caffeine.newBuilder()
           .initialCapacity(1024)
           .maximumWeight(CACHE_LIMIT_BYTES)
-          .<GroupKey, IndexGroup>weigher((key, group) -> group.estimateHeapBytes())
+          .<IndexGroupId, IndexGroup>weigher((key, group) -> group.estimateHeapBytes())
           .executor(Runnable::run)
           .build();
-  private final Map<GroupKey, Map<Integer, Fragment>> reportedFragments = new ConcurrentHashMap<>();
-
-  private final Map<GroupKey, CompletableFuture<Void>> backgroundWrites = new ConcurrentHashMap<>();
-
+  private final Map<IndexGroupId, GroupWrite> writes = new ConcurrentHashMap<>();
   private final Semaphore buildPermits = new Semaphore(GROUP_CONCURRENCY);
 
-  private record GroupKey(int stageIndex, int groupIndex) {}
+  /** The progress of storing one group. Its monitor is held during the write. */
+  private static final class GroupWrite {
+    /** The reported records by batch index, until the group is stored. */
+    final Map<Integer, Fragment> fragments = new ConcurrentHashMap<>();
 
-  /** Creates an index that has read nothing yet. */
-  ExchangeIndex(JobStages stages) {
-    this(stages, GROUP_SIZE, MAXIMUM_INLINE_TABLE_BYTES);
+    volatile boolean isStored;
+
+    void markStored() {
+      isStored = true;
+      fragments.clear();
+    }
   }
 
-  ExchangeIndex(JobStages stages, int groupSize, int maximumInlineBytes) {
+  /** Creates an index that has read nothing yet. */
+  ExchangeIndex(JobStages stages, IndexAccess access) {
+    this(stages, access, GROUP_SIZE, MAXIMUM_INLINE_TABLE_BYTES);
+  }
+
+  ExchangeIndex(JobStages stages, IndexAccess access, int groupSize, int maximumInlineBytes) {
+    this.access = access;
     this.stages = stages;
     this.job = stages.getJob();
     this.tables = new IndexTables(job.getTable().getStore(), getParallelism());
@@ -95,65 +98,74 @@ final class ExchangeIndex {
   void addFragment(Fragment fragment) {
     int stageIndex = job.getPlan().getStageIndex(fragment.batchIndex());
 
-    GroupKey key =
-        new GroupKey(
+    IndexGroupId key =
+        new IndexGroupId(
             stageIndex, (fragment.batchIndex() - getFirstBatchIndex(stageIndex)) / groupSize);
-    if (groups.getIfPresent(key) != null) {
-      return;
-    }
-    Map<Integer, Fragment> fragments =
-        reportedFragments.computeIfAbsent(key, unused -> new ConcurrentHashMap<>());
-    if (fragments.putIfAbsent(fragment.batchIndex(), fragment) == null
-        && fragments.size() == countBatches(key)) {
-      backgroundWrites.put(
-          key,
-          CompletableFuture.runAsync(
-              () -> preloadGroup(key, fragments), getParallelism().executor()));
+    GroupWrite write = getWrite(key);
+    if (!write.isStored
+        && write.fragments.putIfAbsent(fragment.batchIndex(), fragment) == null
+        && write.fragments.size() == countBatches(key)) {
+      getParallelism().executor().execute(() -> storeGroupEarly(key));
     }
   }
 
-  /**
-   * Waits for the groups that are being stored in the background, which readers would otherwise
-   * build again.
-   */
-  void awaitWrites() {
-    backgroundWrites.values().forEach(CompletableFuture::join);
-  }
-
-  private void preloadGroup(GroupKey key, Map<Integer, Fragment> fragments) {
+  private void storeGroupEarly(IndexGroupId key) {
     try {
-      IndexGroup group = buildGroup(key, fragments);
-      groups.put(key, toStoredGroup(group));
-      reportedFragments.remove(key);
-      storeGroupDespiteOutage(key, group);
+      ensureStored(key);
     } catch (StagewriteException e) {
-      LOGGER.info(
-          "Cannot store exchange index {}, so its readers will: {}",
-          getLocation(key),
-          e.getMessage());
+      LOGGER.info("Cannot store exchange index {} yet: {}", getLocation(key), e.getMessage());
     }
   }
 
-  private void storeGroupDespiteOutage(GroupKey key, IndexGroup group) {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        storeGroup(key, group, WriteCondition.IF_ABSENT);
+  /** Returns once the store has every group of a complete stage. Idempotent. */
+  void storeGroups(int stageIndex) {
+    getParallelism()
+        .limitTo(ExchangeFetcher.REQUEST_CONCURRENCY)
+        .forEach(
+            listGroups(stageIndex).stream().filter(key -> !getWrite(key).isStored).toList(),
+            this::ensureStored);
+  }
+
+  /** Returns once the store has every group whose records were all reported. */
+  void awaitWrites() {
+    writes.forEach(
+        (key, write) -> {
+          if (write.fragments.size() == countBatches(key)) {
+            ensureStored(key);
+          }
+        });
+  }
+
+  private void ensureStored(IndexGroupId key) {
+    GroupWrite write = getWrite(key);
+    synchronized (write) {
+      if (write.isStored) {
         return;
-      } catch (StagewriteException e) {
-        if (e.getCode() != ErrorCode.STORE_UNAVAILABLE || attemptCount == STORE_ATTEMPT_COUNT) {
-          throw e;
-        }
       }
+      Map<Integer, Fragment> fragments = Map.copyOf(write.fragments);
+      // A group is written after the shards of its table.
+      if (fragments.size() == countBatches(key)
+          || job.getTable().getStore().headObject(getLocation(key)).isEmpty()) {
+        IndexGroup group = buildGroup(key, fragments);
+        groups.put(key, toStoredGroup(group));
+        storeGroup(key, group, WriteCondition.IF_ABSENT);
+      }
+      write.markStored();
     }
+  }
+
+  /** Builds a group from the stored records, and replaces whatever the store has of it. */
+  IndexGroup rebuildGroup(IndexGroupId key) {
+    return storeGroup(key, buildGroup(key, Map.of()), WriteCondition.NONE);
+  }
+
+  private GroupWrite getWrite(IndexGroupId key) {
+    return writes.computeIfAbsent(key, unused -> new GroupWrite());
   }
 
   /** Returns all groups of a stage, or throws FRAGMENTS_MISSING. */
   List<IndexGroup> readGroups(int stageIndex) {
-    return getParallelism()
-        .limitTo(GROUP_CONCURRENCY)
-        .map(
-            listGroups(stageIndex, ExchangeRange.ofAll(stages.readBatchCount(stageIndex))),
-            this::getGroup);
+    return getParallelism().limitTo(GROUP_CONCURRENCY).map(listGroups(stageIndex), this::getGroup);
   }
 
   /**
@@ -162,8 +174,8 @@ final class ExchangeIndex {
    * aligned.
    */
   List<ObjectRange> findSegments(int stageIndex, ReadMode mode, ExchangeRange range) {
-    List<GroupKey> keys = new ArrayList<>(listGroups(stageIndex, range));
-    // Consumers start together, each with another group, so that a missing one is built about once.
+    List<IndexGroupId> keys = new ArrayList<>(listGroups(stageIndex, range));
+    // Consumers start together, each with another group, which spreads their requests.
     Collections.rotate(keys, range.firstPart());
     return getParallelism()
         .limitTo(ExchangeFetcher.REQUEST_CONCURRENCY)
@@ -174,7 +186,7 @@ final class ExchangeIndex {
         .toList();
   }
 
-  private List<ObjectRange> findSegments(GroupKey key, ReadMode mode, ExchangeRange range) {
+  private List<ObjectRange> findSegments(IndexGroupId key, ReadMode mode, ExchangeRange range) {
     IndexGroup group = getGroup(key);
     int first = Math.max(0, range.firstProducer() - key.groupIndex() * groupSize);
     int end =
@@ -188,11 +200,17 @@ final class ExchangeIndex {
     if (firstRow == endRow) {
       return List.of();
     }
+    if (group.table() == null && !getWrite(key).isStored) {
+      ensureStored(key);
+    }
     List<SegmentList> segments;
     try {
       segments = group.readSegments(tables, getTableLocation(key), firstRow, endRow);
     } catch (StagewriteException e) {
-      segments = rebuildGroup(key, e).readSegments(tables, getTableLocation(key), firstRow, endRow);
+      groups.invalidate(key);
+      tables.invalidateShards();
+      segments =
+          replaceDamagedGroup(key, e).readSegments(tables, getTableLocation(key), firstRow, endRow);
     }
     List<ObjectRange> ranges = new ArrayList<>();
     for (int offset = first; offset < end; offset++) {
@@ -224,7 +242,7 @@ final class ExchangeIndex {
     getParallelism()
         .limitTo(GROUP_CONCURRENCY)
         .forEach(
-            listGroups(stageIndex, ExchangeRange.ofAll(stages.readBatchCount(stageIndex))),
+            listGroups(stageIndex),
             key -> {
               int firstOffset = key.groupIndex() * groupSize;
               List<Integer> stagedIndexes =
@@ -255,21 +273,23 @@ final class ExchangeIndex {
     return locations;
   }
 
-  private List<GroupKey> listGroups(int stageIndex, ExchangeRange range) {
+  private List<IndexGroupId> listGroups(int stageIndex) {
+    return listGroups(stageIndex, ExchangeRange.ofAll(stages.readBatchCount(stageIndex)));
+  }
+
+  private List<IndexGroupId> listGroups(int stageIndex, ExchangeRange range) {
     return IntStream.range(
             range.firstProducer() / groupSize, (range.endProducer() + groupSize - 1) / groupSize)
-        .mapToObj(groupIndex -> new GroupKey(stageIndex, groupIndex))
+        .mapToObj(groupIndex -> new IndexGroupId(stageIndex, groupIndex))
         .toList();
   }
 
-  private IndexGroup getGroup(GroupKey key) {
-    IndexGroup group = groups.get(key, this::loadGroup);
-    reportedFragments.remove(key);
-    return group;
+  private IndexGroup getGroup(IndexGroupId key) {
+    return groups.get(key, this::loadGroup);
   }
 
-  private IndexGroup loadGroup(GroupKey key) {
-    Map<Integer, Fragment> fragments = reportedFragments.getOrDefault(key, Map.of());
+  private IndexGroup loadGroup(IndexGroupId key) {
+    Map<Integer, Fragment> fragments = Map.copyOf(getWrite(key).fragments);
     if (fragments.size() == countBatches(key)) {
       return toStoredGroup(buildGroup(key, fragments));
     }
@@ -277,11 +297,16 @@ final class ExchangeIndex {
     try {
       stored = IndexGroup.FORMAT.findRecord(job.getTable().getStore(), getLocation(key));
     } catch (StagewriteException e) {
-      stored = Optional.of(rebuildGroup(key, e));
+      stored = Optional.of(replaceDamagedGroup(key, e));
     }
-    return toStoredGroup(
+    if (stored.isEmpty() && access == IndexAccess.READ_ONLY) {
+      throw new MissingIndexException(key, null);
+    }
+    IndexGroup group =
         stored.orElseGet(
-            () -> storeGroup(key, buildGroup(key, fragments), WriteCondition.IF_ABSENT)));
+            () -> storeGroup(key, buildGroup(key, fragments), WriteCondition.IF_ABSENT));
+    getWrite(key).markStored();
+    return toStoredGroup(group);
   }
 
   private IndexGroup toStoredGroup(IndexGroup group) {
@@ -290,14 +315,17 @@ final class ExchangeIndex {
         : group;
   }
 
-  private IndexGroup rebuildGroup(GroupKey key, StagewriteException failure) {
+  private IndexGroup replaceDamagedGroup(IndexGroupId key, StagewriteException failure) {
     if (!ExchangeStorage.indicatesLoss(failure)) {
       throw failure;
     }
-    return storeGroup(key, buildGroup(key, Map.of()), WriteCondition.NONE);
+    if (access == IndexAccess.READ_ONLY) {
+      throw new MissingIndexException(key, failure);
+    }
+    return rebuildGroup(key);
   }
 
-  private IndexGroup buildGroup(GroupKey key, Map<Integer, Fragment> knownFragments) {
+  private IndexGroup buildGroup(IndexGroupId key, Map<Integer, Fragment> knownFragments) {
     int firstIndex = getFirstBatchIndex(key.stageIndex()) + key.groupIndex() * groupSize;
     buildPermits.acquireUninterruptibly();
     try {
@@ -307,7 +335,7 @@ final class ExchangeIndex {
     }
   }
 
-  private IndexGroup storeGroup(GroupKey key, IndexGroup group, WriteCondition condition) {
+  private IndexGroup storeGroup(IndexGroupId key, IndexGroup group, WriteCondition condition) {
     IndexGroup stored = toStoredGroup(group);
     ObjectStore store = job.getTable().getStore();
     if (stored.table() == null) {
@@ -344,7 +372,7 @@ final class ExchangeIndex {
     return fragments.stream().flatMap(Optional::stream).toList();
   }
 
-  private int countBatches(GroupKey key) {
+  private int countBatches(IndexGroupId key) {
     return Math.min(
         groupSize, stages.readBatchCount(key.stageIndex()) - key.groupIndex() * groupSize);
   }
@@ -353,11 +381,11 @@ final class ExchangeIndex {
     return job.getPlan().stages().get(stageIndex).firstBatchIndex();
   }
 
-  private Location getLocation(GroupKey key) {
+  private Location getLocation(IndexGroupId key) {
     return job.getStageLayout(key.stageIndex()).getExchangeIndex("index-" + key.groupIndex());
   }
 
-  private Location getTableLocation(GroupKey key) {
+  private Location getTableLocation(IndexGroupId key) {
     return job.getStageLayout(key.stageIndex()).getExchangeIndex("table-" + key.groupIndex());
   }
 

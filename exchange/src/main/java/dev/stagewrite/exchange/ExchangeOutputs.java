@@ -15,8 +15,8 @@ public final class ExchangeOutputs {
   private final Map<Integer, OutputHandle> handles = new ConcurrentHashMap<>();
 
   /** Creates handles that have read nothing yet. */
-  public ExchangeOutputs(JobStages stages) {
-    this(stages, new ExchangeIndex(stages));
+  public ExchangeOutputs(JobStages stages, IndexAccess access) {
+    this(stages, new ExchangeIndex(stages, access));
   }
 
   ExchangeOutputs(JobStages stages, ExchangeIndex index) {
@@ -54,8 +54,21 @@ public final class ExchangeOutputs {
     }
   }
 
-  /** Waits for the indexes that are being stored, which readers would otherwise build again. */
+  /** Returns once the store has the index of a complete stage, if it needs one. Idempotent. */
+  public void storeIndex(int stageIndex) {
+    if (stages.getPlan().stages().get(stageIndex).sink() instanceof ExchangeSink
+        && getOutput(stageIndex) instanceof DirectOutput) {
+      index.storeGroups(stageIndex);
+    }
+  }
+
+  /** Waits for the index groups that are being stored, whose records then leave the heap. */
   public void awaitWrites() {
     index.awaitWrites();
+  }
+
+  /** Replaces a group of an index, which a reader has reported as missing or damaged. */
+  public void rebuildIndexGroup(IndexGroupId id) {
+    index.rebuildGroup(id);
   }
 }

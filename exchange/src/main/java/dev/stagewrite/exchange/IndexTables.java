@@ -71,6 +71,11 @@ final class IndexTables {
     return range.flip();
   }
 
+  /** Forgets all cached shards, of which one is damaged. */
+  void invalidateShards() {
+    shards.invalidateAll();
+  }
+
   private static Location getShard(Location table, int index) {
     return new Location(table + "-" + index);
   }

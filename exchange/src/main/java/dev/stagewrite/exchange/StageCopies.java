@@ -36,7 +36,7 @@ public record StageCopies(
       return new StageCopies(Map.of(), LocationHint.listReplacements(job, stageIndex));
     }
     Map<Integer, Location> recorded =
-        new ExchangeIndex(stages).readLocations(stageIndex, missingOffsets);
+        new ExchangeIndex(stages, IndexAccess.READ_WRITE).readLocations(stageIndex, missingOffsets);
     Map<Integer, Replacement> replacements = new TreeMap<>();
     LocationHint.listReplacements(job, stageIndex)
         .forEach(hinted -> replacements.put(hinted.batchIndex(), hinted));

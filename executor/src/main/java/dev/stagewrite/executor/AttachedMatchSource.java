@@ -11,12 +11,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stands for the two sources of {@link AttachedMatches}, which DuckDB otherwise joins by hash. */
-final class AttachedMatchSource implements HeapSource {
+final class AttachedMatchSource extends HeapSource {
   private final AttachedMatches hint;
   private final SplitScan scan;
   private final ExchangeScan matches;
   private final long heapBytes;
-  private boolean isUsed;
 
   private AttachedMatchSource(
       AttachedMatches hint, SplitScan scan, ExchangeScan matches, long heapBytes) {
@@ -27,7 +26,7 @@ final class AttachedMatchSource implements HeapSource {
   }
 
   /** Returns the source that has replaced two of {@code sources}, if the batch allows that. */
-  static @Nullable HeapSource replaceSources(
+  static @Nullable HeapSource createReplacement(
       StagePlan stage, List<BatchSource> sources, long heapBytes) {
     AttachedMatches hint = stage.hints().attachedMatches();
     // The scan that has the scan function is the first source, and must remain that.
@@ -44,11 +43,6 @@ final class AttachedMatchSource implements HeapSource {
   }
 
   @Override
-  public boolean isUsed() {
-    return isUsed;
-  }
-
-  @Override
   public void runWithView(BatchQuery query, Runnable statements) {
     RowType rowType = query.getEngine().getRowType(matches.sink());
     BlockFile blocks = matches.rows().getBlocks();
@@ -60,7 +54,7 @@ final class AttachedMatchSource implements HeapSource {
       BitSet matchedRows =
           rows.loadRows(blocks, scan.getSplitId(), (int) scan.countRows(), heapBytes).orElse(null);
       if (matchedRows != null) {
-        isUsed = true;
+        markUsed();
         BlockScanFunction function = query.reserveExchangeFunction();
         query.addView(hint.matchesView(), function.formatSelect());
         query.addSignature(rowType);

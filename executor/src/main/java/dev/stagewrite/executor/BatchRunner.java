@@ -13,6 +13,7 @@ import dev.stagewrite.engine.MemoryPool;
 import dev.stagewrite.engine.ScratchSpace;
 import dev.stagewrite.exchange.ExchangeLostException;
 import dev.stagewrite.exchange.ExchangeWriter;
+import dev.stagewrite.exchange.IndexAccess;
 import dev.stagewrite.input.fetch.InputFetcher;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.PositionSink;
@@ -79,6 +80,12 @@ public final class BatchRunner implements AutoCloseable {
         new MemoryPool(Runtime.getRuntime().availableProcessors()));
   }
 
+  /** Creates a runner without a coordinator, which stores missing exchange indexes itself. */
+  public BatchRunner(
+      Job job, EngineSettings settings, EngineCache engineCache, MemoryPool memoryPool) {
+    this(job, settings, engineCache, memoryPool, IndexAccess.READ_WRITE);
+  }
+
   /**
    * Creates a runner.
    *
@@ -87,7 +94,11 @@ public final class BatchRunner implements AutoCloseable {
    * @param memoryPool is shared by all runners of the process
    */
   public BatchRunner(
-      Job job, EngineSettings settings, EngineCache engineCache, MemoryPool memoryPool) {
+      Job job,
+      EngineSettings settings,
+      EngineCache engineCache,
+      MemoryPool memoryPool,
+      IndexAccess indexAccess) {
     job.checkPlanVersion();
     this.job = job;
     this.stages = new JobStages(job);
@@ -109,7 +120,11 @@ public final class BatchRunner implements AutoCloseable {
     this.scratchSpace = ScratchSpace.open(scratchRoot);
     this.fetcher =
         new SourceFetcher(
-            stages, engines, settings.scratchRoot(), memoryPool.getEncoderHeapBytes() / 3);
+            stages,
+            engines,
+            settings.scratchRoot(),
+            memoryPool.getEncoderHeapBytes() / 3,
+            indexAccess);
   }
 
   /**

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Stands for the two sources of a {@link HeapJoin}, which DuckDB joins in a pass that is large. */
-final class HeapJoinSource implements HeapSource {
+final class HeapJoinSource extends HeapSource {
   private static final String PROBE_KEY = "probe_key";
   private static final String BUILD_KEY = "build_key";
 
@@ -27,7 +27,6 @@ final class HeapJoinSource implements HeapSource {
   private final Input build;
   private final long heapBytes;
   private @Nullable JoinedRows rows;
-  private boolean isUsed;
 
   private record Input(HeapJoin.Side side, ExchangeScan scan) {
     int findColumn(String name) {
@@ -52,7 +51,7 @@ final class HeapJoinSource implements HeapSource {
   }
 
   /** Returns the source that has replaced two of {@code sources}, if the stage has such a join. */
-  static @Nullable HeapSource replaceSources(
+  static @Nullable HeapSource createReplacement(
       StagePlan stage, List<BatchSource> sources, long heapBytes) {
     HeapJoin join = stage.hints().heapJoin();
     if (join == null || !join.appliesTo(stage)) {
@@ -73,11 +72,6 @@ final class HeapJoinSource implements HeapSource {
     return HeapSource.findExchange(sources, side.viewName())
         .filter(scan -> scan.source().mode() == ReadMode.PARTITIONED)
         .map(scan -> new Input(side, scan));
-  }
-
-  @Override
-  public boolean isUsed() {
-    return isUsed;
   }
 
   @Override
@@ -109,7 +103,7 @@ final class HeapJoinSource implements HeapSource {
       query.runWithViews(List.of(probe.scan(), build.scan()), statements);
       return;
     }
-    isUsed = true;
+    markUsed();
     RowType rowType = engine.getRowType(new ExchangeSink(types, List.of()));
     query.addView(
         join.viewName(), hasOtherRows ? formatFilter(query, function) : function.formatSelect());

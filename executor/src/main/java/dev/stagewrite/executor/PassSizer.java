@@ -9,6 +9,8 @@ import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.plan.TableSink;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -68,13 +70,11 @@ final class PassSizer {
                       / (stage.estimatedOutputBytes() + 1.0));
     }
     int partCount = range.endPart() - range.firstPart();
-    int passCount = (int) Math.min(partCount, usefulCount);
-    while (passCount > 1
-        && (double) (sumRows(sources, passCount) - rowCount)
-            > MAXIMUM_REPEATED_FRACTION * (double) rowCount) {
-      passCount /= 2;
-    }
-    passCount = Math.max(1, passCount);
+    int passCount =
+        limitRepeatedRows(
+            (int) Math.min(partCount, usefulCount),
+            countCoarsePartitions(sources),
+            count -> sumRows(sources, count));
     int factor =
         isLargePass(sources, rowCount / passCount)
                 && canRefine(stage, sources)
@@ -82,6 +82,44 @@ final class PassSizer {
             ? chooseRefinedCount(sources, rowCount, usefulCount) / partCount
             : 0;
     return factor >= Pass.MINIMUM_REFINEMENT_FACTOR ? factor * partCount : passCount;
+  }
+
+  /**
+   * Returns a pass count of at most {@code maximumCount}, and at least 1, that reads few rows
+   * twice. A divisor of {@code coarsePartitionCount} gives passes that share no partition.
+   *
+   * @param countRows returns the rows that a given number of passes read together
+   */
+  static int limitRepeatedRows(
+      int maximumCount, int coarsePartitionCount, IntToLongFunction countRows) {
+    double maximumRowCount = (1 + MAXIMUM_REPEATED_FRACTION) * (double) countRows.applyAsLong(1);
+    IntPredicate repeatsFewRows = count -> (double) countRows.applyAsLong(count) <= maximumRowCount;
+    int halvedCount = Math.max(1, maximumCount);
+    while (halvedCount > 1 && !repeatsFewRows.test(halvedCount)) {
+      halvedCount /= 2;
+    }
+    for (int count = Math.min(maximumCount, coarsePartitionCount); count > halvedCount; count--) {
+      if (coarsePartitionCount % count == 0 && repeatsFewRows.test(count)) {
+        return count;
+      }
+    }
+    return halvedCount;
+  }
+
+  /** Returns how many whole partitions the batch has of the source that has the fewest. */
+  private static int countCoarsePartitions(List<BatchSource> sources) {
+    return sources.stream()
+        .filter(ExchangeScan.class::isInstance)
+        .map(ExchangeScan.class::cast)
+        .filter(scan -> scan.source().mode() == ReadMode.PARTITIONED)
+        .mapToInt(
+            scan ->
+                (int)
+                    ((long) (scan.range().endPart() - scan.range().firstPart())
+                        * scan.sink().partitionCount()
+                        / scan.range().partCount()))
+        .min()
+        .orElse(0);
   }
 
   private static boolean isLargePass(List<BatchSource> sources, long passRowCount) {

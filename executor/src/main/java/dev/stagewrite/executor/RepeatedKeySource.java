@@ -12,12 +12,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Stands for the source of {@link RepeatedKeys}, and keeps all rows of a pass that is large. */
-final class RepeatedKeySource implements HeapSource {
+final class RepeatedKeySource extends HeapSource {
   private final RepeatedKeys keys;
   private final ExchangeScan scan;
   private final long heapBytes;
   private @Nullable RepeatedRows rows;
-  private boolean isUsed;
 
   private RepeatedKeySource(RepeatedKeys keys, ExchangeScan scan, long heapBytes) {
     this.heapBytes = heapBytes;
@@ -26,7 +25,7 @@ final class RepeatedKeySource implements HeapSource {
   }
 
   /** Returns the source that has replaced one of {@code sources}, if the stage allows that. */
-  static @Nullable HeapSource replaceSources(
+  static @Nullable HeapSource createReplacement(
       StagePlan stage, List<BatchSource> sources, long heapBytes) {
     RepeatedKeys keys = stage.hints().repeatedKeys();
     for (int index = 0; keys != null && index < sources.size(); index++) {
@@ -38,11 +37,6 @@ final class RepeatedKeySource implements HeapSource {
       }
     }
     return null;
-  }
-
-  @Override
-  public boolean isUsed() {
-    return isUsed;
   }
 
   @Override
@@ -72,7 +66,7 @@ final class RepeatedKeySource implements HeapSource {
       scan.runWithView(query, statements);
       return;
     }
-    isUsed = true;
+    markUsed();
     query.addView(keys.viewName(), passRows.sql());
     query.addSignature(rowType);
     query.setReplacements(keys);

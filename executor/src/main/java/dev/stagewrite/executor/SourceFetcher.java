@@ -4,6 +4,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.exchange.ExchangeFetcher;
 import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.FetchedExchange;
+import dev.stagewrite.exchange.IndexAccess;
 import dev.stagewrite.exchange.OutputHandle;
 import dev.stagewrite.exchange.RefinedRows;
 import dev.stagewrite.exchange.SegmentSource;
@@ -64,12 +65,16 @@ final class SourceFetcher implements AutoCloseable {
     }
   }
 
-  SourceFetcher(JobStages stages, EnginePool engines, Path scratchRoot, long sortHeapBytes) {
-
+  SourceFetcher(
+      JobStages stages,
+      EnginePool engines,
+      Path scratchRoot,
+      long sortHeapBytes,
+      IndexAccess indexAccess) {
     this.sortHeapBytes = sortHeapBytes;
     this.scratchRoot = scratchRoot;
     Job job = stages.getJob();
-    this.outputs = new ExchangeOutputs(stages);
+    this.outputs = new ExchangeOutputs(stages, indexAccess);
     this.joinFilters =
         new JoinFilterEvaluator(engines, job.getTable().getEnvironment().parallelism().executor());
     this.plan = stages.getPlan();

@@ -80,7 +80,7 @@ final class BatchEncoder implements RowSink {
       boolean hasBatch = reader.loadNextBatch();
       if (schema == null) {
         schema = declared;
-        call.sendChunk(declared.serializeAsMessage());
+        MessageChunks.splitMessage(declared.serializeAsMessage(), call::sendChunk);
       }
       for (; hasBatch; hasBatch = reader.loadNextBatch()) {
         sendBatch(root);
@@ -110,7 +110,7 @@ final class BatchEncoder implements RowSink {
       }
       ByteArrayOutputStream message = new ByteArrayOutputStream();
       MessageSerializer.serialize(new WriteChannel(Channels.newChannel(message)), batch);
-      call.sendChunk(message.toByteArray());
+      MessageChunks.splitMessage(message.toByteArray(), call::sendChunk);
       rowCount += count;
     }
   }

@@ -10,10 +10,19 @@ import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.process.SupervisedProcess;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.KeyManagerFactory;
 import org.apache.arrow.flight.FlightServer;
 import org.apache.arrow.flight.Location;
 import org.apache.arrow.memory.BufferAllocator;
@@ -73,9 +82,9 @@ public final class FlightSqlServer implements AutoCloseable {
               .setMaxHeaderListSize(HEADER_LIMIT_BYTES)
               .backpressureThreshold((int) BatchEncoder.BATCH_SIZE_BYTES);
       if (certificate != null) {
-        builder
-            .location(Location.forGrpcTls(settings.host(), port))
-            .useTls(certificate.toFile(), requireNonNull(settings.privateKey()).toFile());
+        SslContext tls = createTlsContext(certificate, requireNonNull(settings.privateKey()));
+        Consumer<NettyServerBuilder> enableTls = transport -> transport.sslContext(tls);
+        builder.transportHint("grpc.builderConsumer", enableTls);
       }
       server = builder.build().start();
     } catch (IOException | IllegalArgumentException e) {
@@ -88,6 +97,24 @@ public final class FlightSqlServer implements AutoCloseable {
               + ": "
               + requireNonNullElse(e.getCause(), e),
           e);
+    }
+  }
+
+  /**
+   * Parses the files as the HTTP port does. Arrow's {@code useTls} refuses a PKCS #1 key, which
+   * Helm and cert-manager generate.
+   */
+  private static SslContext createTlsContext(Path certificate, Path privateKey) throws IOException {
+    try {
+      KeyManagerFactory keys =
+          new PemKeyCertOptions()
+              .setCertValue(Buffer.buffer(Files.readAllBytes(certificate)))
+              .setKeyValue(Buffer.buffer(Files.readAllBytes(privateKey)))
+              // It needs a Vertx only to read files.
+              .getKeyManagerFactory(/* vertx= */ null);
+      return GrpcSslContexts.configure(SslContextBuilder.forServer(keys)).build();
+    } catch (Exception e) {
+      throw new IOException(e);
     }
   }
 

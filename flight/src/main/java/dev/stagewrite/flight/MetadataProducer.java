@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -90,6 +91,7 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
 
   private final BufferAllocator allocator;
   private final StatementExecutor statements;
+  private final Semaphore wideRowBudget = new Semaphore(MessageChunks.BUDGET_BYTES, true);
   private final Executor streamThreads =
       ThreadPools.createBoundedExecutor("stagewrite-flight-stream", STREAM_LIMIT);
 
@@ -105,7 +107,7 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
    * Runs {@code action} on another thread, because gRPC reports a client's readiness on this one.
    */
   final void startStream(ServerStreamListener listener, Consumer<ResultSender> action) {
-    ResultSender sender = new ResultSender(allocator, listener);
+    ResultSender sender = new ResultSender(allocator, listener, wideRowBudget);
     streamThreads.execute(
         () -> {
           try (sender) {

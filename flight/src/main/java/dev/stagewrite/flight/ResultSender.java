@@ -1,6 +1,7 @@
 package dev.stagewrite.flight;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.stagewrite.cluster.process.CallableProcess;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.apache.arrow.flight.BackpressureStrategy;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
@@ -32,13 +34,15 @@ final class ResultSender implements AutoCloseable {
 
   private final BufferAllocator allocator;
   private final ServerStreamListener listener;
+  private final MessageChunks chunks;
   private final BackpressureStrategy backpressure =
       new BackpressureStrategy.CallbackBackpressureStrategy();
   private @Nullable VectorSchemaRoot root;
   private @Nullable RuntimeException failure;
 
   /** Must be called on the thread that received the request. */
-  ResultSender(BufferAllocator allocator, ServerStreamListener listener) {
+  ResultSender(BufferAllocator allocator, ServerStreamListener listener, Semaphore wideRowBudget) {
+    this.chunks = new MessageChunks(wideRowBudget);
     this.allocator = allocator;
     this.listener = listener;
     backpressure.register(listener);
@@ -50,8 +54,7 @@ final class ResultSender implements AutoCloseable {
   }
 
   /**
-   * Runs {@code action}. If {@link #sendMessage} has dropped a message, it throws the cause of
-   * that.
+   * Runs {@code action}. If {@link #relayChunk} has dropped a message, it throws the cause of that.
    */
   void runStream(Consumer<ResultSender> action) {
     try {
@@ -64,11 +67,29 @@ final class ResultSender implements AutoCloseable {
     }
   }
 
-  /** Relays a message of a {@link BatchEncoder}. After a failure, it drops them all. */
-  void sendMessage(byte[] message) {
+  /** Relays a chunk of a {@link BatchEncoder}. After a failure, it drops them all. */
+  void relayChunk(byte[] chunk) {
     if (failure != null) {
       return;
     }
+    try {
+      byte[] message = chunks.addChunk(chunk, listener::isCancelled);
+      if (message != null) {
+        sendMessage(message);
+        if (chunks.hasReservation()) {
+          awaitClient();
+          requireNonNull(root).clear();
+          chunks.releaseBudget();
+        }
+      }
+    } catch (IOException e) {
+      failure = new UncheckedIOException(e);
+    } catch (RuntimeException e) {
+      failure = e;
+    }
+  }
+
+  private void sendMessage(byte[] message) throws IOException {
     try (ReadChannel channel =
         new ReadChannel(Channels.newChannel(new ByteArrayInputStream(message)))) {
       if (root == null) {
@@ -79,10 +100,6 @@ final class ResultSender implements AutoCloseable {
         new VectorLoader(root).load(batch);
       }
       sendBatch();
-    } catch (IOException e) {
-      failure = new UncheckedIOException(e);
-    } catch (RuntimeException e) {
-      failure = e;
     }
   }
 
@@ -121,6 +138,12 @@ final class ResultSender implements AutoCloseable {
   }
 
   private void sendBatch() {
+    awaitClient();
+    listener.putNext();
+  }
+
+  /** Waits until gRPC buffers less than one ordinary batch. */
+  private void awaitClient() {
     BackpressureStrategy.WaitResult result = backpressure.waitForListener(READ_TIMEOUT.toMillis());
     if (result == BackpressureStrategy.WaitResult.TIMEOUT) {
       throw StagewriteException.of(
@@ -131,11 +154,11 @@ final class ResultSender implements AutoCloseable {
     if (result != BackpressureStrategy.WaitResult.READY) {
       throw CallableProcess.createCancellationFailure();
     }
-    listener.putNext();
   }
 
   @Override
   public void close() {
+    chunks.close();
     if (root != null) {
       root.close();
     }

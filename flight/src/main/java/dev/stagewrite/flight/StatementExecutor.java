@@ -87,7 +87,7 @@ record StatementExecutor(
       return;
     }
     QueryProcess.Remainder remainder =
-        runLocally(call, sql, sender::isCancelled, sender::sendMessage);
+        runLocally(call, sql, sender::isCancelled, sender::relayChunk);
     QueryResult rows = remainder.rows();
     if (rows != null) {
       sender.sendRows(
@@ -110,7 +110,7 @@ record StatementExecutor(
                       new QueryProcess.StreamStagedRows(job),
                       Long.class,
                       sender::isCancelled,
-                      sender::sendMessage));
+                      sender::relayChunk));
     }
   }
 
@@ -136,7 +136,7 @@ record StatementExecutor(
     ActiveCoordinator coordinator = new ActiveCoordinator(call, clientFactory);
     checkNotCancelled(isCancelled);
     return coordinator.runScript(
-        SqlSubmission.of(call.createRequest(sql)),
+        SqlSubmission.of(call.createRequest(sql)).withAbortOnFailure(),
         state -> {
           JobProgress job = state.job();
           if (!state.isFinished() && job != null && isCancelled.getAsBoolean()) {

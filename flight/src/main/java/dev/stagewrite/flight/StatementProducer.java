@@ -9,6 +9,7 @@ import dev.stagewrite.query.statement.StatementDescriber;
 import dev.stagewrite.sql.statement.Placeholders;
 import dev.stagewrite.sql.statement.StatementParser;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightEndpoint;
@@ -34,14 +35,16 @@ import org.apache.arrow.memory.BufferAllocator;
 
 /**
  * Runs statements. A handle or a ticket is the statement's text, with its values once they are
- * bound. So it needs no memory, is valid on every coordinator, and carries no right.
+ * bound. So it carries no right, and is valid on every coordinator unless {@link
+ * RepeatedWriteGuard} checks it.
  */
 final class StatementProducer extends MetadataProducer {
   private final BufferAllocator allocator;
   private final StatementExecutor statements;
+  private final RepeatedWriteGuard repeatedWrites = new RepeatedWriteGuard();
 
   /** Binding returns a new handle, which a client may bind again. */
-  private record Handle(String sql, List<List<String>> parameterRows) {
+  private record Handle(UUID id, String sql, List<List<String>> parameterRows) {
     static Handle decode(ByteString bytes) {
       return Json.decodeValue(bytes.toByteArray(), Handle.class);
     }
@@ -63,7 +66,7 @@ final class StatementProducer extends MetadataProducer {
   }
 
   private static Handle createHandle(String text) {
-    return new Handle(StatementExecutor.selectStatement(text), List.of());
+    return new Handle(UUID.randomUUID(), StatementExecutor.selectStatement(text), List.of());
   }
 
   @Override
@@ -73,6 +76,9 @@ final class StatementProducer extends MetadataProducer {
       StreamListener<Result> listener) {
     Handle handle = FlightErrors.convertFailure(() -> createHandle(request.getQuery()));
     StatementDescriber.Description description = describeStatement(context, () -> handle);
+    if (StatementParser.isWrite(handle.sql()) && !description.parameterTypes().isEmpty()) {
+      repeatedWrites.addStatement(handle.id());
+    }
     ActionCreatePreparedStatementResult result =
         ActionCreatePreparedStatementResult.newBuilder()
             .setPreparedStatementHandle(handle.encode())
@@ -93,6 +99,9 @@ final class StatementProducer extends MetadataProducer {
       ActionClosePreparedStatementRequest request,
       CallContext context,
       StreamListener<Result> listener) {
+    repeatedWrites.removeStatement(
+        FlightErrors.convertFailure(() -> Handle.decode(request.getPreparedStatementHandle()))
+            .id());
     listener.onCompleted();
   }
 
@@ -191,7 +200,13 @@ final class StatementProducer extends MetadataProducer {
       FlightStream stream,
       StreamListener<PutResult> listener) {
     return createUpdateTask(
-        context, listener, () -> bindParameters(command.getPreparedStatementHandle(), stream));
+        context,
+        listener,
+        () -> {
+          Handle handle = bindParameters(command.getPreparedStatementHandle(), stream);
+          repeatedWrites.checkValues(handle.id(), handle.parameterRows());
+          return handle;
+        });
   }
 
   @Override
@@ -204,7 +219,8 @@ final class StatementProducer extends MetadataProducer {
   }
 
   private static Handle bindParameters(ByteString handle, FlightStream stream) {
-    return new Handle(Handle.decode(handle).sql(), ParameterLiterals.readRows(stream));
+    Handle unbound = Handle.decode(handle);
+    return new Handle(unbound.id(), unbound.sql(), ParameterLiterals.readRows(stream));
   }
 
   private Runnable createUpdateTask(

@@ -14,6 +14,9 @@ import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.status.JobInspector;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestCertificate;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import java.math.BigDecimal;
@@ -205,6 +208,66 @@ class JdbcTest {
     assertThat(queryRows(standbyConnection, "EXPLAIN FROM shop.counted").get(0)).contains("stages");
   }
 
+  /** For an empty batch, the driver sends the values of the previous call again. */
+  @Test
+  void neverWritesThePreviousBatchAgainForAnEmptyOne() throws SQLException {
+    runUpdate(connection, "CREATE TABLE shop.flushed (id BIGINT)");
+    String sql = "INSERT INTO shop.flushed VALUES (?)";
+    try (PreparedStatement insert = connection.prepareStatement(sql);
+        PreparedStatement other = connection.prepareStatement(sql)) {
+      for (int id : List.of(1, 2, 1)) {
+        insert.setInt(1, id);
+        insert.addBatch();
+        insert.executeBatch();
+      }
+      assertThatThrownBy(insert::executeBatch).hasStackTraceContaining("empty batch");
+      other.setInt(1, 1);
+      other.executeUpdate();
+    }
+
+    assertThat(queryRows(connection, "FROM shop.flushed ORDER BY id"))
+        .containsExactly("1", "1", "1", "2");
+  }
+
+  /** Its client cannot resume it, and an open job delays the table's maintenance for a week. */
+  @Test
+  void abortsTheJobOfAFailedWrite() throws SQLException {
+    runUpdate(connection, "CREATE TABLE shop.failed AS SELECT 1 AS id");
+    for (Connection client : List.of(connection, standbyConnection)) {
+      assertThatThrownBy(
+              () ->
+                  runUpdate(
+                      client,
+                      "INSERT INTO shop.failed SELECT ('x' || id)::INTEGER FROM shop.failed"))
+          .hasMessageContaining("Could not convert string 'x1'");
+    }
+
+    assertThat(
+            new JobInspector(
+                    Table.at(
+                        fixture.getCluster().getEnvironment(),
+                        fixture.getCluster().getWarehouse().resolve("shop/failed")))
+                .listStates()
+                .values())
+        .hasSize(3)
+        .allMatch(JobState::hasEnded);
+  }
+
+  @Test
+  void describesTheDecimalPlacesThatARewriteAdds() throws SQLException {
+    runUpdate(
+        connection,
+        "CREATE TABLE shop.rates AS FROM (VALUES (1.00, 1.0049), (1.01, 1.0)) AS r(amount, rate)");
+    String sql =
+        "SELECT median(amount) AS middle, coalesce(max(rate), sum(amount)) AS top FROM shop.rates";
+
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
+      assertThat(query.getMetaData().getScale(1)).isEqualTo(3);
+      assertThat(query.getMetaData().getScale(2)).isEqualTo(4);
+      assertThat(readRows(query.executeQuery())).containsExactly("1.005|1.0049");
+    }
+  }
+
   @Test
   void describesNamespacesTablesAndColumns() throws SQLException {
     runUpdate(connection, "CREATE TABLE my_meta.lines (id BIGINT NOT NULL, amount DECIMAL(18, 2))");
@@ -280,6 +343,11 @@ class JdbcTest {
                     "SELECT MAP {id: [repeat('x', 10_000)]} IS NULL, {'a': [repeat('x', 10_000) || id]}, MAP {id: id} FROM range(2000) AS r(id)")
                 .get(1999))
         .endsWith("x1999\"]}|{\"1999\":1999}");
+    // Together they exceed the budget for wide rows, so each must release its part.
+    assertThat(
+            queryRows(connection, "SELECT repeat('x', 12_000_000) || range FROM range(4)").stream()
+                .map(row -> row.substring(11_999_999)))
+        .containsExactly("x0", "x1", "x2", "x3");
     assertThatThrownBy(() -> queryRows(connection, "SELECT repeat('x', 17_000_000)"))
         .hasStackTraceContaining("returns at most 16000000");
   }

@@ -87,50 +87,19 @@ public record InputFile(
 
   /** Returns the same file with other partition values. */
   public InputFile withPartitionValues(Map<String, @Nullable String> values) {
-    return new InputFile(
-        location,
-        sizeBytes,
-        etag,
-        values,
-        byteRange,
-        rowGroupRange,
-        rowGroupOffsets,
-        attachmentName,
-        deletes,
-        crc32c,
-        rowCount);
+    return withDetails(values, byteRange, rowGroupRange, rowGroupOffsets, deletes, rowCount);
   }
 
   /** Returns the same file with other deletes. */
   public InputFile withDeletes(@Nullable Deletes otherDeletes) {
-    return new InputFile(
-        location,
-        sizeBytes,
-        etag,
-        partitionValues,
-        byteRange,
-        rowGroupRange,
-        rowGroupOffsets,
-        attachmentName,
-        otherDeletes,
-        crc32c,
-        rowCount);
+    return withDetails(
+        partitionValues, byteRange, rowGroupRange, rowGroupOffsets, otherDeletes, rowCount);
   }
 
   /** Returns the same file with another {@link #rowCount}. */
   public InputFile withRowCount(@Nullable Long otherRowCount) {
-    return new InputFile(
-        location,
-        sizeBytes,
-        etag,
-        partitionValues,
-        byteRange,
-        rowGroupRange,
-        rowGroupOffsets,
-        attachmentName,
-        deletes,
-        crc32c,
-        otherRowCount);
+    return withDetails(
+        partitionValues, byteRange, rowGroupRange, rowGroupOffsets, deletes, otherRowCount);
   }
 
   /** Returns the delete files that apply, ordered by location. */
@@ -147,30 +116,31 @@ public record InputFile(
         offsets.add(rowGroupOffset);
       }
     }
-    return new InputFile(
-        location,
-        sizeBytes,
-        etag,
-        partitionValues,
-        range,
-        rowGroupRange,
-        offsets,
-        attachmentName,
-        deletes,
-        crc32c,
-        rowCount);
+    return withDetails(partitionValues, range, rowGroupRange, offsets, deletes, rowCount);
   }
 
   /** Selects {@code count} row groups from {@code firstIndex}. */
   public InputFile withRowGroups(int firstIndex, int count) {
+    return withDetails(
+        partitionValues, byteRange, new Range(firstIndex, count), List.of(), deletes, rowCount);
+  }
+
+  /** Returns a copy that names the same object. */
+  private InputFile withDetails(
+      Map<String, @Nullable String> partitionValues,
+      @Nullable Range byteRange,
+      @Nullable Range rowGroupRange,
+      List<Long> rowGroupOffsets,
+      @Nullable Deletes deletes,
+      @Nullable Long rowCount) {
     return new InputFile(
         location,
         sizeBytes,
         etag,
         partitionValues,
         byteRange,
-        new Range(firstIndex, count),
-        List.of(),
+        rowGroupRange,
+        rowGroupOffsets,
         attachmentName,
         deletes,
         crc32c,

@@ -77,19 +77,7 @@ public record ScanSource(
 
   /** Returns the same scan with other {@code joinFilters} and {@code keyColumns}. */
   public ScanSource withJoinFilters(List<JoinFilter> otherFilters, Map<String, String> otherKeys) {
-    return new ScanSource(
-        viewName,
-        inputName,
-        mode,
-        columns,
-        filters,
-        files,
-        enumCandidates,
-        otherFilters,
-        otherKeys,
-        directScan,
-        aggregatedScan,
-        jsonFilters);
+    return withHints(otherFilters, otherKeys, directScan, aggregatedScan, jsonFilters);
   }
 
   /** Returns the same scan of an input that has the same columns. */
@@ -128,40 +116,26 @@ public record ScanSource(
 
   /** Returns the same scan with another {@code directScan}. */
   public ScanSource withDirectScan(DirectScan otherScan) {
-    return new ScanSource(
-        viewName,
-        inputName,
-        mode,
-        columns,
-        filters,
-        files,
-        enumCandidates,
-        joinFilters,
-        keyColumns,
-        otherScan,
-        aggregatedScan,
-        jsonFilters);
+    return withHints(joinFilters, keyColumns, otherScan, aggregatedScan, jsonFilters);
   }
 
   /** Returns the same scan with another {@code aggregatedScan}. */
   public ScanSource withAggregatedScan(AggregatedScan otherScan) {
-    return new ScanSource(
-        viewName,
-        inputName,
-        mode,
-        columns,
-        filters,
-        files,
-        enumCandidates,
-        joinFilters,
-        keyColumns,
-        directScan,
-        otherScan,
-        jsonFilters);
+    return withHints(joinFilters, keyColumns, directScan, otherScan, jsonFilters);
   }
 
   /** Returns the same scan with other {@code jsonFilters}. */
   public ScanSource withJsonFilters(List<JsonFilter> otherFilters) {
+    return withHints(joinFilters, keyColumns, directScan, aggregatedScan, otherFilters);
+  }
+
+  /** Returns a copy with the components that only speed up the scan. */
+  private ScanSource withHints(
+      List<JoinFilter> joinFilters,
+      Map<String, String> keyColumns,
+      @Nullable DirectScan directScan,
+      @Nullable AggregatedScan aggregatedScan,
+      List<JsonFilter> jsonFilters) {
     return new ScanSource(
         viewName,
         inputName,
@@ -174,6 +148,6 @@ public record ScanSource(
         keyColumns,
         directScan,
         aggregatedScan,
-        otherFilters);
+        jsonFilters);
   }
 }

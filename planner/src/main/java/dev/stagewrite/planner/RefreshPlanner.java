@@ -57,11 +57,6 @@ import org.jspecify.annotations.Nullable;
  * unless the rules prove that a refresh gives the same rows (docs/refresh.md).
  */
 final class RefreshPlanner {
-  /**
-   * The estimate omits the further stages of a refresh, and rows that its bounds fail to exclude.
-   */
-  private static final double MAXIMUM_COST_FRACTION = 0.5;
-
   private final Table table;
   private final QueryRequest request;
   private final Session session;
@@ -268,7 +263,7 @@ final class RefreshPlanner {
       return defineUnchanged(jobs, base, record, "No input has other rows");
     }
     String keyColumn = rows.columns().get(plan.keyIndex()).name();
-    if (plan.costFraction() > MAXIMUM_COST_FRACTION
+    if (plan.costFraction() > RefreshPlan.MAXIMUM_COST_FRACTION
         && request.incremental() != IncrementalMode.REQUIRED) {
       throw new FullRunException(
           "A full run is cheaper: a refresh by column '%s' would cost about %s%% of it. %s"
@@ -382,7 +377,7 @@ final class RefreshPlanner {
               PinnedInput.ofIceberg(
                   PinnedInput.TABLE_NAME, definition.parseSpec().schema(), List.of()),
               /* writesVectors= */ false)
-          .filter(plan -> plan.costFraction() <= MAXIMUM_COST_FRACTION)
+          .filter(plan -> plan.costFraction() <= RefreshPlan.MAXIMUM_COST_FRACTION)
           .isPresent();
     } catch (FullRunException e) {
       return false;
@@ -421,9 +416,10 @@ final class RefreshPlanner {
     PinnedInput oldFiles = previous.getInput(files.name());
     Long snapshotId = previous.snapshotIds().get(files.name());
     if (snapshotId == null || !(input.source() instanceof IcebergSource source)) {
-      return FileChanges.of(oldFiles, files, List.of());
+      return FileChanges.of(table.getEnvironment(), oldFiles, files, List.of());
     }
-    return FileChanges.of(oldFiles, files, Compaction.listCompactions(source, snapshotId));
+    return FileChanges.of(
+        table.getEnvironment(), oldFiles, files, Compaction.listCompactions(source, snapshotId));
   }
 
   /** Binds the query with the parameters and the clock of the base version. */

@@ -44,13 +44,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stages records without data, to check the index and the stage record of a large exchange. */
 class ExchangeIndexTest {
@@ -63,20 +64,67 @@ class ExchangeIndexTest {
   private final InMemoryObjectStore store = new InMemoryObjectStore();
   private final Queue<Location> readLocations = new ConcurrentLinkedQueue<>();
 
-  private final AtomicInteger remainingOutageCount = new AtomicInteger();
+  private volatile boolean isIndexUnavailable;
 
   @Test
-  void storesIndexAfterOutageSoThatNoReaderBuildsIt() {
+  void storingIndexesFailsUntilTheStoreHasEveryGroup() {
     Job job = openJob();
     StageResolver resolver = new StageResolver(job);
-    remainingOutageCount.set(2);
-
+    isIndexUnavailable = true;
     IntStream.range(0, PRODUCER_COUNT)
         .forEach(index -> resolver.addFragment(stageProducer(job, index)));
-    resolver.resolveStage(1);
 
-    assertThat(remainingOutageCount.get()).isNegative();
-    assertThat(store.headObject(job.getStageLayout(0).getExchangeIndex("index-0"))).isPresent();
+    assertThatThrownBy(() -> resolver.storeSourceIndexes(1)).hasMessage("Injected outage");
+    isIndexUnavailable = false;
+    resolver.storeSourceIndexes(1);
+
+    assertSegments(findFirstPartition(createReader(job)), 0);
+  }
+
+  @Test
+  void successorStoresTheGroupsThatAreMissing() {
+    Job job = openJob();
+    IntStream.range(0, PRODUCER_COUNT).forEach(index -> stageProducer(job, index));
+
+    new StageResolver(job).storeSourceIndexes(1);
+
+    assertSegments(findFirstPartition(createReader(job)), 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"index-0, false", "index-0, true", "table-0-0, false", "table-0-0, true"})
+  void workerReportsUnreadableGroupAndReadsItsReplacement(String name, boolean isDamaged) {
+    Job job = openJob();
+    IntStream.range(0, PRODUCER_COUNT).forEach(index -> stageProducer(job, index));
+    StageResolver resolver = new StageResolver(job);
+    resolver.storeSourceIndexes(1);
+    Location location = job.getStageLayout(0).getExchangeIndex(name);
+    byte[] content = store.readObject(location).clone();
+    content[5] ^= 1;
+    store.deleteObjects(List.of(location));
+    if (isDamaged) {
+      store.putObject(location, Payload.of(content), WriteCondition.NONE);
+    }
+    ExchangeIndex reader = createReader(job);
+    readLocations.clear();
+
+    assertThatThrownBy(() -> findFirstPartition(reader))
+        .isInstanceOfSatisfying(
+            MissingIndexException.class,
+            e -> assertThat(e.getGroupId()).isEqualTo(new IndexGroupId(0, 0)));
+    assertThat(readLocations).hasSizeBetween(1, 2 * ((PRODUCER_COUNT + 255) / 256));
+    resolver.rebuildIndexGroup(new IndexGroupId(0, 0));
+
+    assertSegments(findFirstPartition(reader), 0);
+  }
+
+  private static ExchangeIndex createReader(Job job) {
+    return new ExchangeIndex(new JobStages(job), IndexAccess.READ_ONLY);
+  }
+
+  private static List<ObjectRange> findFirstPartition(ExchangeIndex index) {
+    return index.findSegments(
+        0, ReadMode.PARTITIONED, new ExchangeRange(0, PRODUCER_COUNT, 0, 1, PARTITION_COUNT, 0));
   }
 
   @Test
@@ -95,7 +143,7 @@ class ExchangeIndexTest {
     content[5] ^= 1;
     store.putObject(table, Payload.of(content), WriteCondition.NONE);
     readLocations.clear();
-    ExchangeIndex index = new ExchangeIndex(stages);
+    ExchangeIndex index = new ExchangeIndex(stages, IndexAccess.READ_WRITE);
 
     assertSegments(index.findSegments(0, ReadMode.PARTITIONED, range), 77);
     assertThat(readLocations).hasSize(2 * ((PRODUCER_COUNT + 255) / 256));
@@ -112,12 +160,7 @@ class ExchangeIndexTest {
           partition);
     }
     assertThat(readLocations).hasSizeBetween(1, 2 * ((PRODUCER_COUNT + 255) / 256));
-    assertSegments(
-        index.findSegments(
-            0,
-            ReadMode.PARTITIONED,
-            new ExchangeRange(0, PRODUCER_COUNT, 0, 1, PARTITION_COUNT, 0)),
-        0);
+    assertSegments(findFirstPartition(index), 0);
   }
 
   @Test
@@ -127,7 +170,8 @@ class ExchangeIndexTest {
     ExchangeFetcher fetcher = new ExchangeFetcher(job, directory);
     JobStages stages = new JobStages(job);
     OutputHandle output =
-        new ExchangeOutputs(stages, new ExchangeIndex(stages, 1, 0)).resolveOutput(0);
+        new ExchangeOutputs(stages, new ExchangeIndex(stages, IndexAccess.READ_WRITE, 1, 0))
+            .resolveOutput(0);
 
     assertThatThrownBy(
             () ->
@@ -175,7 +219,7 @@ class ExchangeIndexTest {
             readLocations.add(location);
             if (operation == Operation.PUT
                 && location.getName().equals("index-0")
-                && remainingOutageCount.getAndDecrement() > 0) {
+                && isIndexUnavailable) {
               throw StagewriteException.of(ErrorCode.STORE_UNAVAILABLE, "Injected outage");
             }
             return request.apply(store);

@@ -80,7 +80,7 @@ class MergePlanTest {
     List<BatchDescription> consumers = stages.readDecision(2).listExchangeBatches();
     assertThat(consumers).allMatch(batch -> batch.sumSizeBytes() <= MAXIMUM_BATCH_BYTES);
     assertThat(
-            new ExchangeOutputs(stages)
+            new ExchangeOutputs(stages, IndexAccess.READ_WRITE)
                 .resolveOutput(0)
                 .findSegments(
                     ReadMode.PARTITIONED, requireNonNull(consumers.get(0).ranges().get("x"))))

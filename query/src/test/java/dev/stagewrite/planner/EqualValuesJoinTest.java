@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join's condition may tell apart values that compare as equal, such as -0.0 and 0.0. */
 class EqualValuesJoinTest {
@@ -50,5 +51,16 @@ class EqualValuesJoinTest {
   void keepsEachOfTheEqualValues(String type, String condition) {
     fixture.compareAllMethods(
         "SELECT a.n FROM %2$s a %1$s JOIN %2$s b ON %3$s".formatted(type, ROWS_SQL, condition), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n, s COLLATE nocase AS c, (SELECT ascii(c)) AS code FROM e",
+        "SELECT n, s COLLATE nocase AS c, (SELECT c = 'a' AND s = 'A') AS is_upper FROM e",
+        "SELECT n, (SELECT c = 'a'::BLOB) AS is_lower FROM (SELECT n, s COLLATE nocase AS c FROM e)"
+      })
+  void correlatesEachOfTheEqualTexts(String sql) {
+    fixture.runAndCompare(fixture.createRequest(sql), 1);
   }
 }

@@ -9,9 +9,11 @@ import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.executor.ScanReader;
 import dev.stagewrite.plan.ExchangeSink;
+import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.JoinOption;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.StageDecision;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
@@ -111,6 +113,44 @@ class HeapOperatorTest {
             .withPartitionBy(List.of("depot"));
     // A sorted result is printed again without its ORDER BY, so no hint recognizes it.
     assertThat(runQuery(request).usesHeap()).isEqualTo(order.isEmpty());
+  }
+
+  /** Each batch has enough rows for several passes. */
+  @Test
+  void batchesShareNoPartitionOfTheSmallerSide() {
+    fixture.addInput(
+        "many",
+        "SELECT (hash(range) % 500000)::BIGINT AS k, hash(-range) >> 1 AS n FROM range(900000)",
+        3);
+    fixture.addInput("few", "SELECT 2 * range AS k, range % 1000 AS m FROM range(400000)", 3);
+    QueryRequest request =
+        fixture
+            .createRequest(
+                "SELECT m, count(*) AS c, sum(k) AS total, max(n) AS last FROM many FULL JOIN few USING (k) GROUP BY m")
+            .withBatchSizeBytes(3_000_000L)
+            .withBroadcastLimitBytes(0L);
+    Job job = fixture.openJob(request);
+
+    List<List<ScanReader>> readers = ScanReaders.runJob(job, directory);
+
+    fixture.assertSameRows(job.getTable(), request.sql());
+    int joinIndex =
+        IntStream.range(0, readers.size())
+            .filter(index -> readers.get(index).contains(ScanReader.HEAP))
+            .findFirst()
+            .orElseThrow();
+    JobStages stages = new JobStages(job);
+    StageDecision join = stages.readDecision(joinIndex);
+    List<Integer> partitionCounts =
+        join.plan().listExchanges(ReadMode.PARTITIONED).stream()
+            .map(source -> stages.readDecision(source.producerStage()).plan().sink())
+            .map(sink -> ((ExchangeSink) sink).partitionCount())
+            .toList();
+    assertThat(partitionCounts).hasSize(2).doesNotHaveDuplicates();
+    assertThat(join.listExchangeBatches())
+        .hasSizeGreaterThan(1)
+        .flatMap(batch -> batch.ranges().values())
+        .allMatch(range -> partitionCounts.stream().allMatch(range::isAlignedWith));
   }
 
   static IntStream listSeeds() {

@@ -6,6 +6,7 @@ import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.maintenance.ExchangeReleaser;
 import dev.stagewrite.exchange.ExchangeOutputs;
+import dev.stagewrite.exchange.IndexAccess;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.plan.ExchangeRange;
@@ -126,7 +127,11 @@ class MergedExchangeTest extends QueryTestBase {
     JobStages stages = new JobStages(job);
     assertThat(stages.readDecision(1).listExchangeBatches())
         .anyMatch(batch -> batch.ranges().values().iterator().next().firstProducer() == 256);
-    assertThat(new ExchangeOutputs(stages).resolveOutput(0).measureRows().readCount())
+    assertThat(
+            new ExchangeOutputs(stages, IndexAccess.READ_WRITE)
+                .resolveOutput(0)
+                .measureRows()
+                .readCount())
         .isLessThan(10);
     MergeRanges ranges = new MergeRanges(stages, 1);
     assertThat(ranges.findReaders(0)).isNotEqualTo(ranges.findReaders(299));

@@ -37,6 +37,7 @@ class RareDefectsTest extends GuardedQueryTestBase {
           SELECT day(ts.date_add(INTERVAL '1 month -1 second')) FROM (SELECT TIMESTAMPTZ '2027-03-01' + to_days(id) AS ts FROM t) => 31;1
           SELECT id, isnan(id + round('nan'::DOUBLE)) FROM t => 0|true;1|true
           SELECT id, word COLLATE nocase > ANY (SELECT word FROM t), s > ANY (SELECT s FROM t), id::DOUBLE >= ALL (SELECT id FROM t) FROM t => 0|true|false|false;1|false|true|true
+          SELECT id, word COLLATE nocase > ANY (SELECT word FROM t u WHERE u.id <= t.id), s > ANY (SELECT s FROM t u WHERE u.id <= t.id), id::DOUBLE > ALL (SELECT id FROM t u WHERE u.id > t.id) FROM t => 0|false|false|false;1|false|true|true
           SELECT word, unnest(s) FROM t ORDER BY word COLLATE nocase LIMIT 1 => f|1|n1
           SELECT unnest(s), word FROM t UNION ALL SELECT 5, 'z', 'A' ORDER BY word LIMIT 1 => 5|z|A
           SELECT [INTERVAL 1 MONTH][id]::VARCHAR, [INTERVAL 31 DAY][id]::VARCHAR, [INTERVAL '1 month'][1]::VARCHAR FROM t WHERE id = 1 => 1 month|31 days|1 month
@@ -63,6 +64,9 @@ class RareDefectsTest extends GuardedQueryTestBase {
           SELECT j."x"".""y"::INT FROM (SELECT document::JSON AS j FROM t) => the operator ->
           SELECT 'a' COLLATE en > ANY (SELECT word FROM t) => language's collation
           SELECT {'b': 'n1', 'a': 0} > ALL (SELECT s FROM t) => the same order
+          SELECT 'a' COLLATE en < ANY (SELECT word FROM t u WHERE u.id <= t.id) FROM t => language's collation
+          SELECT (SELECT 'a' COLLATE en >= ALL (SELECT word FROM t u WHERE u.id <= t.id + v.id) FROM t v WHERE v.id = t.id) FROM t => language's collation
+          SELECT {'b': 'n1', 'a': 0} > ALL (SELECT s FROM t u WHERE u.id <= t.id) FROM t => the same order
           SELECT unnest(s), word FROM t ORDER BY word COLLATE nocase LIMIT 1 => sort outside
           SELECT unnest(s), word || '' FROM t UNION ALL SELECT 5, 'z', 'A' ORDER BY word || '' LIMIT 1 => sort outside
           SELECT unnest(s), word AS w FROM t UNION ALL SELECT 5, 'z', 'A' ORDER BY word LIMIT 1 => sort outside

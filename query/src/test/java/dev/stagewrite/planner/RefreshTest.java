@@ -405,6 +405,27 @@ class RefreshTest extends RefreshTestBase {
     }
   }
 
+  /** With one argument, {@code age} reads the clock although it is a plain function with two. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, day(age(event_time::TIMESTAMP)) AS day_count FROM events",
+        "SELECT id FROM events WHERE age(event_time::TIMESTAMP) < INTERVAL 2 DAY",
+        "SELECT customer, max(day(age(event_time::TIMESTAMP))) AS day_count FROM events GROUP BY 1"
+      })
+  void ageFollowsTheClock(String sql) {
+    appendDays(0, 4);
+    for (int day = 4; day <= 5; day++) {
+      Job job =
+          openRequest(
+              createRefresh(sql, "events"), Instant.parse("2027-03-0" + day + "T12:00:00Z"));
+      fixture.runJob(job, 0);
+
+      fixture.assertSameRows(
+          job.getTable(), sql.replace("age(", "age(TIMESTAMP '2027-03-0" + day + "', "));
+    }
+  }
+
   /** A script's parameters, and the variables of a dbt model, reach the planner as literals. */
   @Test
   void stringLiteralMayMoveOnlyInAFilterOnAnInput() {
@@ -522,25 +543,6 @@ class RefreshTest extends RefreshTestBase {
 
     assertThat(getReport(job).method()).isEqualTo(INCREMENTAL);
     fixture.assertSameRows(job.getTable(), sql);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"id % 1000 = 5, FULL", "id % 11995 = 5, INCREMENTAL"})
-  void scatteredKeysCauseAFullRunAndOneLateRowDoesNot(
-      String condition, RefreshReport.Method method) {
-    String wideDay = "SELECT range AS id, md5(range::VARCHAR) AS note FROM range(%s, %s)";
-    IntStream.range(0, 12)
-        .forEach(day -> appendRows("events", wideDay.formatted(1000 * day, 1000 * day + 1000)));
-    QueryRequest request =
-        createRefresh(
-            "SELECT id, count(DISTINCT note) AS note_count FROM events GROUP BY 1", "events");
-    runRequest(request);
-    appendRows("events", wideDay.formatted(0, 12_001) + " WHERE " + condition);
-
-    Job job = runRequest(request);
-
-    assertThat(getReport(job).method()).as(getReport(job).reason()).isEqualTo(method);
-    fixture.assertSameRows(job.getTable(), request.sql());
   }
 
   @Test

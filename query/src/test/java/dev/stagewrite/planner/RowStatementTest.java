@@ -136,6 +136,17 @@ class RowStatementTest {
   }
 
   @Test
+  void roundsASourceColumnToWhichARewriteAddsDecimalPlaces() {
+    ChangedTable table = createTable(request -> request);
+    String sql =
+        "MERGE INTO stagewrite_target AS t USING (SELECT id // 2 AS id, %s AS amount FROM s GROUP BY 1) AS m ON t.id = m.id WHEN MATCHED THEN UPDATE SET amount = m.amount";
+
+    table.runJob(table.createStatement(sql.formatted("median(amount)")));
+
+    table.assertRowsAfter(sql.formatted("(min(amount) + max(amount)) * 0.5"));
+  }
+
+  @Test
   void volatileConditionRemovesExactlyTheRowsThatItWrites() {
     ChangedTable table = createTable(request -> request);
 

@@ -13,6 +13,7 @@ import dev.stagewrite.cluster.scheduling.OpenedStage;
 import dev.stagewrite.cluster.scheduling.Scheduler;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.exchange.IndexGroupId;
 import dev.stagewrite.plan.MergeRanges;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -191,6 +192,11 @@ public final class ModelledCluster implements JobListener {
   @Override
   public void failJob(Failure failure) {
     throw new IllegalStateException(failure.message());
+  }
+
+  @Override
+  public void rebuildIndexGroup(IndexGroupId id) {
+    throw new IllegalStateException("A modelled worker reported the missing index " + id);
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ public final class StoreCluster implements AutoCloseable {
   private final List<Process> processes = new ArrayList<>();
   private final List<String> endpoints = new ArrayList<>();
   private final Kind kind;
+  private final int nodeCount;
   private final int basePort;
   private final String host;
 
@@ -55,15 +57,31 @@ public final class StoreCluster implements AutoCloseable {
 
   /** The nodes use the ports from {@code basePort} to {@code basePort + 39}. */
   public StoreCluster(Kind kind, int basePort, String minioHost) {
+    this(kind, kind.nodeCount, basePort, minioHost);
+  }
+
+  /** Creates a bundled store whose nodes use 10 ports each. */
+  public StoreCluster(int nodeCount, int basePort) {
+    this(Kind.STAGEWRITE, nodeCount, basePort, "");
+  }
+
+  private StoreCluster(Kind kind, int nodeCount, int basePort, String minioHost) {
     this.kind = kind;
+    this.nodeCount = nodeCount;
     this.basePort = basePort;
     host = kind == Kind.MINIO_CLUSTER ? minioHost : "127.0.0.1";
   }
 
   /** Starts the nodes on {@code cpus}, and returns once each accepts writes. */
   public void startNodes(Path directory, Path peerPrograms, String cpus) throws IOException {
-    for (int node = 0; node < kind.nodeCount; node++) {
-      List<String> command = new ArrayList<>(List.of("taskset", "-c", cpus));
+    startNodes(directory, peerPrograms, node -> List.of("taskset", "-c", cpus));
+  }
+
+  /** Starts each node through a program, such as {@code taskset}, that executes its arguments. */
+  public void startNodes(Path directory, Path peerPrograms, IntFunction<List<String>> prefixOfNode)
+      throws IOException {
+    for (int node = 0; node < nodeCount; node++) {
+      List<String> command = new ArrayList<>(prefixOfNode.apply(node));
       command.addAll(
           buildCommand(
               node, Files.createDirectories(directory.resolve("node-" + node)), peerPrograms));
@@ -139,7 +157,7 @@ public final class StoreCluster implements AutoCloseable {
                       "server",
                       "--address",
                       host + ":" + getPort(node, 0)),
-                  IntStream.range(0, kind.nodeCount)
+                  IntStream.range(0, nodeCount)
                       .mapToObj(
                           peer -> formatEndpoint(peer) + directory.resolveSibling("node-" + peer)))
               .toList();
@@ -177,7 +195,7 @@ public final class StoreCluster implements AutoCloseable {
   }
 
   private String joinAddresses(int offset) {
-    return IntStream.range(0, kind.nodeCount)
+    return IntStream.range(0, nodeCount)
         .mapToObj(node -> "127.0.0.1:" + getPort(node, offset))
         .collect(Collectors.joining(","));
   }
@@ -205,6 +223,11 @@ public final class StoreCluster implements AutoCloseable {
     Map<String, String> variables = new HashMap<>(CREDENTIALS);
     variables.put("STAGEWRITE_S3_ENDPOINTS", endpointList);
     return new S3ObjectStore(S3Settings.fromVariables(variables));
+  }
+
+  /** Returns the process id of each node. */
+  public List<Long> getProcessIds() {
+    return processes.stream().map(Process::pid).toList();
   }
 
   /** Returns the CPU time of all running nodes. */

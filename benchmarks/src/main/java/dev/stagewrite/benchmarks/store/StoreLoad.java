@@ -63,7 +63,7 @@ public final class StoreLoad {
     this.duration = duration;
   }
 
-  private static Payload generatePayload(int sizeBytes) {
+  static Payload generatePayload(int sizeBytes) {
     byte[] content = new byte[sizeBytes];
     new SplittableRandom(sizeBytes).nextBytes(content);
     return Payload.of(content);
@@ -204,7 +204,7 @@ public final class StoreLoad {
     return clients.get(thread % clients.size());
   }
 
-  private static void verifyObject(S3ObjectStore client, Location location, Payload expected) {
+  static void verifyObject(S3ObjectStore client, Location location, Payload expected) {
     CRC32C checksum = new CRC32C();
     if (expected.getSizeBytes() <= SMALL.getSizeBytes()) {
       checksum.update(client.readObject(location));

@@ -1,5 +1,7 @@
 package dev.stagewrite.cli.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.core.ByteSizes;
@@ -34,10 +36,22 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
   private final LongSupplier nanoClock;
   private final Set<String> printedWarnings = new HashSet<>();
   private final Deque<Sample> samples = new ArrayDeque<>();
+
+  /**
+   * The ETA uses the mean rate since this sample. The recent rate falls to almost 0 in the tail of
+   * each stage, and says nothing about the later ones (journal/profiles.md).
+   */
+  private @Nullable Sample baseline;
+
   private JobProgress.@Nullable Phase printedPhase;
   private long printedAtNanos;
 
-  private record Sample(long timeNanos, long stagedBytes, long expectedBytes) {}
+  private record Sample(long timeNanos, long stagedBytes, long expectedBytes) {
+    double computeBytesPerSecond(Sample earlier) {
+      return (double) (stagedBytes - earlier.stagedBytes)
+          / ((double) Math.max(1, timeNanos - earlier.timeNanos) / 1e9);
+    }
+  }
 
   /** Creates a bar on {@code stream}, which takes control sequences if {@code isTerminal}. */
   public ProgressBar(PrintStream stream, boolean isTerminal, LongSupplier nanoClock) {
@@ -71,6 +85,12 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
               progress.stages().stream().mapToLong(StageProgress::expectedInputBytes).sum()));
       while (samples.size() > 2 && nowNanos - samples.getFirst().timeNanos() > RATE_WINDOW_NANOS) {
         samples.remove();
+      }
+      // A wait for the first batch counts for at most one window, and a restart discards progress.
+      if (baseline == null || samples.getLast().stagedBytes() == baseline.stagedBytes()) {
+        baseline = samples.getFirst();
+      } else if (samples.getLast().stagedBytes() < baseline.stagedBytes()) {
+        baseline = samples.getLast();
       }
     }
     if (isTerminal) {
@@ -124,7 +144,6 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
               + " stages");
     }
     line.add(progress.stagedBatchCount() + "/" + progress.batchCount() + " batches");
-    Sample first = samples.getFirst();
     Sample last = samples.getLast();
     if (last.expectedBytes() > 0) {
       line.add(
@@ -134,16 +153,16 @@ public final class ProgressBar implements Consumer<JobProgress>, AutoCloseable {
               + " read");
     }
     line.add(progress.rowCount() + " rows");
-    double bytesPerSecond =
-        (double) (last.stagedBytes() - first.stagedBytes())
-            / ((double) Math.max(1, last.timeNanos() - first.timeNanos()) / 1e9);
+    double bytesPerSecond = last.computeBytesPerSecond(samples.getFirst());
     if (bytesPerSecond > 0) {
       line.add(String.format(Locale.ROOT, "%.1f MB/s", bytesPerSecond / 1e6));
     }
     line.add(progress.replayCount() + " replays");
-    if (bytesPerSecond > 0 && progress.phase() == JobProgress.Phase.RUNNING) {
+    double meanBytesPerSecond = last.computeBytesPerSecond(requireNonNull(baseline));
+    if (meanBytesPerSecond > 0 && progress.phase() == JobProgress.Phase.RUNNING) {
       long remainingSeconds =
-          (long) Math.ceil((double) (last.expectedBytes() - last.stagedBytes()) / bytesPerSecond);
+          (long)
+              Math.ceil((double) (last.expectedBytes() - last.stagedBytes()) / meanBytesPerSecond);
       line.add(
           String.format(Locale.ROOT, "ETA %d:%02d", remainingSeconds / 60, remainingSeconds % 60));
     }

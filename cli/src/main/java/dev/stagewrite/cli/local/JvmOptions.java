@@ -15,21 +15,19 @@ public final class JvmOptions {
    * between the copies of an upload (journal/store-direct-io.md).
    */
   public static final List<String> STORE =
-      Stream.concat(
-              Stream.of(
-                  "-XX:+UseParallelGC",
-                  "-XX:MaxInlineLevel=3",
-                  "-XX:FreqInlineSize=50",
-                  "-XX:InlineSmallCode=500"),
-              offersHugePages() ? Stream.of("-XX:+UseTransparentHugePages") : Stream.empty())
-          .toList();
+      addHugePages(
+          "-XX:+UseParallelGC",
+          "-XX:MaxInlineLevel=3",
+          "-XX:FreqInlineSize=50",
+          "-XX:InlineSmallCode=500");
 
   /**
    * The parallel collector needs no safepoint polls in counted loops and no concurrent marking
    * (journal/parquet-scan.md). Less inlining compiles each loop once (journal/enum-columns.md).
+   * Huge pages shorten joins on the heap (journal/jvm-options.md).
    */
   private static final List<String> WORKER =
-      List.of("-XX:+UseParallelGC", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500");
+      addHugePages("-XX:+UseParallelGC", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500");
 
   /** Less inlining saves most of a new coordinator's compiler time (journal/rest-catalog.md). */
   private static final List<String> COORDINATOR =
@@ -61,6 +59,13 @@ public final class JvmOptions {
   public static final String SNAPPY_DIRECTORY_PREFIX = "-D" + SNAPPY_DIRECTORY_PROPERTY + "=";
 
   private JvmOptions() {}
+
+  private static List<String> addHugePages(String... options) {
+    return Stream.concat(
+            Stream.of(options),
+            offersHugePages() ? Stream.of("-XX:+UseTransparentHugePages") : Stream.empty())
+        .toList();
+  }
 
   /** Returns whether Linux grants huge pages on request. Otherwise the JVM warns or refuses. */
   private static boolean offersHugePages() {

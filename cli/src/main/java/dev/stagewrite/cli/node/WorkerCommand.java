@@ -65,7 +65,7 @@ public final class WorkerCommand implements Callable<Integer> {
       names = "--slot-memory",
       paramLabel = "SIZE",
       description =
-          "Engine memory of one slot (default: half of the machine's, divided by the slots plus one).")
+          "Engine memory of one slot (default: up to half of the machine's, divided by the slots plus one).")
   private @Nullable String slotMemory;
 
   @Option(
@@ -113,6 +113,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 environment.withExchange(ExchangeStorage.fromVariables(exchange, System.getenv())),
                 settings)
             : new Worker(settings, exchange, defaultVariables);
+    worker.forwardRetentions(exchangeServer.getRetentions());
     WorkerServer server = new WorkerServer(worker, access, serverSettings);
     EvictionReporter evictions = new EvictionReporter(worker, exchangeServer.getDirectory());
     LoggerFactory.getLogger(WorkerCommand.class)

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ProgressBarTest {
@@ -94,6 +96,55 @@ class ProgressBarTest {
     assertThat(output.toString(UTF_8))
         .endsWith(
             "running: 1/3 stages, 2/10 batches, 10 MB of 140 MB read, 0 rows, 2.0 MB/s, 0 replays, ETA 1:05\n");
+  }
+
+  /** Returns the ETA in seconds of each line that has one, for a job that reads 1 TB. */
+  private List<Long> renderEstimates(int durationSeconds, IntToLongFunction getStagedMegabytes) {
+    try (ProgressBar bar =
+        new ProgressBar(new PrintStream(output, true, UTF_8), false, clock::get)) {
+      for (int second = 0; second <= durationSeconds; second += 5) {
+        clock.set(TimeUnit.SECONDS.toNanos(second));
+        StageProgress stage =
+            new StageProgress(
+                0,
+                "scan",
+                List.of(),
+                StageProgress.Status.RUNNING,
+                1000,
+                0,
+                1_000_000_000_000L,
+                1_000_000 * getStagedMegabytes.applyAsLong(second));
+        bar.accept(
+            JobProgress.ofStaged(
+                new JobKey(Location.parse("s3://warehouse/table"), "job"),
+                JobProgress.Phase.RUNNING,
+                List.of(stage),
+                new StagedTotals(0, 0, 0, 0),
+                Map.of()));
+      }
+    }
+    return Pattern.compile("ETA (\\d+):(\\d+)")
+        .matcher(output.toString(UTF_8))
+        .results()
+        .map(match -> 60 * Long.parseLong(match.group(1)) + Long.parseLong(match.group(2)))
+        .toList();
+  }
+
+  @Test
+  void estimateGrowsOnlyByTheDurationOfASlowTail() {
+    // Half of the input at 5 GB/s, and then 200 s at 10 MB/s.
+    List<Long> estimates =
+        renderEstimates(
+            300, second -> second <= 100 ? 5000L * second : 500_000 + 10L * (second - 100));
+
+    assertThat(estimates).hasSize(60).allMatch(seconds -> seconds >= 100 && seconds <= 300);
+  }
+
+  @Test
+  void estimateIgnoresALongWaitForTheFirstBatch() {
+    List<Long> estimates = renderEstimates(3700, second -> 5000L * Math.max(0, second - 3600));
+
+    assertThat(estimates).last().isEqualTo(160L);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.stagewrite.cluster.api;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.exchange.ExchangeLostException;
+import dev.stagewrite.exchange.IndexGroupId;
+import dev.stagewrite.exchange.MissingIndexException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -12,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  * A failure in transferable form.
  *
  * @param loss present if a batch could not read exchange data
+ * @param missingIndex present if a batch could not read that group of an exchange index
  */
-public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss loss) {
+public record Failure(
+    ErrorCode code,
+    String message,
+    @Nullable ExchangeLoss loss,
+    @Nullable IndexGroupId missingIndex) {
   private static final int MAXIMUM_MESSAGE_LENGTH = 65_536;
 
   /**
@@ -41,9 +48,14 @@ public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss los
     }
   }
 
+  /** Creates a failure without a missing index. */
+  public Failure(ErrorCode code, String message, @Nullable ExchangeLoss loss) {
+    this(code, message, loss, null);
+  }
+
   /** Creates a failure without a loss. */
   public Failure(ErrorCode code, String message) {
-    this(code, message, null);
+    this(code, message, null, null);
   }
 
   /** Describes a failure of any type. */
@@ -57,7 +69,8 @@ public record Failure(ErrorCode code, String message, @Nullable ExchangeLoss los
         StagewriteException.describeFailure(failure),
         failure instanceof ExchangeLostException lost
             ? new ExchangeLoss(lost.getBatchIndexes(), lost.isRecoverable())
-            : null);
+            : null,
+        failure instanceof MissingIndexException missing ? missing.getGroupId() : null);
   }
 
   /** Returns an exception with this code and message. */

@@ -47,6 +47,7 @@ public record JobProfile(
    */
   public static JobProfile of(
       JobProgress progress,
+      @Nullable RefreshReport refresh,
       String sql,
       long submittedAtMillis,
       long durationMillis,
@@ -85,7 +86,7 @@ public record JobProfile(
         progress.phase(),
         progress.result(),
         progress.failure(),
-        progress.result() == null ? null : progress.result().refresh(),
+        refresh,
         sql,
         submittedAtMillis,
         durationMillis,
@@ -105,6 +106,7 @@ public record JobProfile(
       long planningMillis) {
     return of(
         progress,
+        progress.result() == null ? null : progress.result().refresh(),
         sql,
         submittedAtMillis,
         durationMillis,
@@ -112,24 +114,6 @@ public record JobProfile(
         durationMillis - planningMillis,
         List.of(),
         List.of());
-  }
-
-  /** Returns a copy with the {@code report} of the job's plan. */
-  public JobProfile withRefresh(@Nullable RefreshReport report) {
-    return new JobProfile(
-        key,
-        phase,
-        result,
-        failure,
-        report,
-        sql,
-        submittedAtMillis,
-        durationMillis,
-        planningMillis,
-        commitMillis,
-        bottleneck,
-        stages,
-        timeline);
   }
 
   /** Returns a copy with the outcome in {@code progress}. */

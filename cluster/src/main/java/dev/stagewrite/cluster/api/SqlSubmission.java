@@ -13,17 +13,29 @@ import org.jspecify.annotations.Nullable;
  * @param priority that of the statement's job
  * @param incremental present if CREATE TABLE AS recomputes only what the changes of its inputs
  *     affect
+ * @param shouldAbortOnFailure whether a failed job is aborted, for a client that never resumes one
  */
 public record SqlSubmission(
     SqlRequest script,
     int statementNumber,
     boolean shouldRestart,
     int priority,
-    @Nullable IncrementalMode incremental) {
+    @Nullable IncrementalMode incremental,
+    boolean shouldAbortOnFailure) {
 
   /** Refuses a submission without a script. */
   public SqlSubmission {
     Objects.requireNonNull(script, "script is missing");
+  }
+
+  /** Creates a submission whose job stays open after a failure. */
+  public SqlSubmission(
+      SqlRequest script,
+      int statementNumber,
+      boolean shouldRestart,
+      int priority,
+      @Nullable IncrementalMode incremental) {
+    this(script, statementNumber, shouldRestart, priority, incremental, false);
   }
 
   /** Returns the submission of the script's first statement, with default settings. */
@@ -31,7 +43,13 @@ public record SqlSubmission(
     return new SqlSubmission(script, 1, false, 0, null);
   }
 
+  /** Returns a copy whose job is aborted if it fails. */
+  public SqlSubmission withAbortOnFailure() {
+    return new SqlSubmission(script, statementNumber, shouldRestart, priority, incremental, true);
+  }
+
   SqlSubmission withStatementNumber(int value) {
-    return new SqlSubmission(script, value, shouldRestart, priority, incremental);
+    return new SqlSubmission(
+        script, value, shouldRestart, priority, incremental, shouldAbortOnFailure);
   }
 }

@@ -10,6 +10,7 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.UserRights;
+import dev.stagewrite.exchange.IndexGroupId;
 import dev.stagewrite.exchange.StageCopies;
 import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.planner.QueryExplanation;
@@ -38,6 +39,12 @@ interface JobBackend extends AutoCloseable {
 
     /** Creates the record of each undecided stage whose dependencies are complete (rule 12). */
     void resolveStages(IntPredicate isStageComplete);
+
+    /** Returns once the store has the exchange indexes of a stage's complete dependencies. */
+    default void storeSourceIndexes(int stageIndex) {}
+
+    /** Replaces a group of an exchange index that a worker could not read. */
+    default void rebuildIndexGroup(IndexGroupId id) {}
 
     /** Refuses a stored plan whose batches do not cover their input once. */
     default void checkPlan() {}

@@ -84,48 +84,17 @@ record JobEntry(
   }
 
   JobEntry withProgress(Map<Integer, Integer> counts, long sizeBytes) {
-    return new JobEntry(
-        key,
-        optionsHash,
-        shouldCommit,
-        faults,
-        priority,
-        limits,
-        submittedAtMillis,
-        counts,
-        sizeBytes,
-        unfinishedRecoveryCount,
-        submissionIds,
-        planId,
-        stalledTermCount);
+    return withRunState(
+        counts, sizeBytes, unfinishedRecoveryCount, submissionIds, planId, stalledTermCount);
   }
 
   JobEntry withUnfinishedRecoveryCount(int count) {
-    return new JobEntry(
-        key,
-        optionsHash,
-        shouldCommit,
-        faults,
-        priority,
-        limits,
-        submittedAtMillis,
-        dispatchedCounts,
-        exchangeSizeBytes,
-        count,
-        submissionIds,
-        planId,
-        stalledTermCount);
+    return withRunState(
+        dispatchedCounts, exchangeSizeBytes, count, submissionIds, planId, stalledTermCount);
   }
 
   JobEntry withSubmissions(List<String> ids, @Nullable String currentPlanId) {
-    return new JobEntry(
-        key,
-        optionsHash,
-        shouldCommit,
-        faults,
-        priority,
-        limits,
-        submittedAtMillis,
+    return withRunState(
         dispatchedCounts,
         exchangeSizeBytes,
         unfinishedRecoveryCount,
@@ -135,6 +104,18 @@ record JobEntry(
   }
 
   JobEntry withStalledTermCount(int count) {
+    return withRunState(
+        dispatchedCounts, exchangeSizeBytes, unfinishedRecoveryCount, submissionIds, planId, count);
+  }
+
+  /** Returns a copy with the components that change while the job runs. */
+  private JobEntry withRunState(
+      Map<Integer, Integer> dispatchedCounts,
+      long exchangeSizeBytes,
+      int unfinishedRecoveryCount,
+      List<String> submissionIds,
+      @Nullable String planId,
+      int stalledTermCount) {
     return new JobEntry(
         key,
         optionsHash,
@@ -148,7 +129,7 @@ record JobEntry(
         unfinishedRecoveryCount,
         submissionIds,
         planId,
-        count);
+        stalledTermCount);
   }
 
   /** Returns false if {@code stored} is the state of another job with this id, as after a drop. */

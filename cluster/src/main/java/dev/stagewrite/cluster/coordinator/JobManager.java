@@ -54,7 +54,7 @@ final class JobManager implements JobService {
   private static final int LOADER_THREAD_COUNT = 8;
 
   /** From this {@code stalledTermCount}, jobs are continued one at a time. */
-  private static final int ISOLATED_TERM_COUNT = ManagedJob.STALLED_TERM_LIMIT - 3;
+  private static final int ISOLATED_TERM_COUNT = JobLoader.STALLED_TERM_LIMIT - 3;
 
   private final TermContext context;
   private final PlannerPools planners;
@@ -133,9 +133,10 @@ final class JobManager implements JobService {
           .forEach(id -> submissions.addSubmission(SubmissionKey.of(entry.key(), id), job));
       if (entry.stalledTermCount() >= ISOLATED_TERM_COUNT) {
         stalledJobs.add(job);
-        job.scheduleLoadingChecks();
+        job.getLoader().scheduleLoadingChecks();
       } else {
-        (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader).execute(job::adoptJob);
+        (entry.unfinishedRecoveryCount() == 0 ? loaders : suspectLoader)
+            .execute(job.getLoader()::adoptJob);
       }
     }
     stalledJobs.sort(Comparator.comparingInt(job -> job.getEntry().stalledTermCount()));
@@ -155,8 +156,8 @@ final class JobManager implements JobService {
       context
           .tasks()
           .scheduleOnce(
-              ManagedJob.CRASH_WINDOW.plusSeconds(5), () -> crashWindowEnd.complete(null));
-      context.runAsync(job::adoptJob);
+              JobSupervisor.CRASH_WINDOW.plusSeconds(5), () -> crashWindowEnd.complete(null));
+      context.runAsync(job.getLoader()::adoptJob);
     }
   }
 
@@ -228,7 +229,7 @@ final class JobManager implements JobService {
       if (isStopped) {
         created.stopJob();
       } else {
-        created.scheduleOpening(pool, existing, submission, slotCount);
+        created.getLoader().scheduleOpening(pool, existing, submission, slotCount);
       }
       return created;
     }

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.coordinator;
 import dev.stagewrite.cluster.exchange.CopyTracker;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.exchange.IndexGroupId;
 import dev.stagewrite.exchange.StageCopies;
 import dev.stagewrite.plan.InputReport;
 import dev.stagewrite.plan.JobStages;
@@ -54,6 +55,16 @@ final class QueryStageGraph implements JobBackend.StageGraph {
         rangesByProducerStage.put(index, new MergeRanges(new JobStages(job), index + 1));
       }
     }
+  }
+
+  @Override
+  public void storeSourceIndexes(int stageIndex) {
+    resolver.storeSourceIndexes(stageIndex);
+  }
+
+  @Override
+  public void rebuildIndexGroup(IndexGroupId id) {
+    resolver.rebuildIndexGroup(id);
   }
 
   @Override

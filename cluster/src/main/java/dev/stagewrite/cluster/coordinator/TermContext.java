@@ -38,8 +38,20 @@ record TermContext(
     JobHistory history,
     BooleanSupplier saveRegistry,
     JobService jobs) {
+  private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   void runAsync(Runnable task) {
     tasks.scheduleOnce(Duration.ZERO, task);
+  }
+
+  /** Runs {@code check} at the interval at which a job's state is checked. */
+  void scheduleChecks(BooleanSupplier isStopped, Runnable check) {
+    schedulePeriodically(STATE_CHECK_INTERVAL, isStopped, check);
+  }
+
+  /** Runs {@code task} after each {@code interval}, until {@code isStopped} returns true. */
+  void schedulePeriodically(Duration interval, BooleanSupplier isStopped, Runnable task) {
+    tasks.scheduleOnce(interval, () -> tasks.scheduleRepeatedly(interval, isStopped, task));
   }
 
   /** Returns empty if the job has stopped. Only the lease's holder starts or repeats a restart. */

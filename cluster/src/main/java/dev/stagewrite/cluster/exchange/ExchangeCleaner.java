@@ -14,15 +14,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the files of stages that were released, restarted or whose job has ended. It learns that
- * from the store, so it needs no coordinator. It also suspends the use of the disk when a reader
- * reports that this worker is unreachable.
+ * Deletes the files of stages that were released, restarted or whose job has ended. It polls the
+ * store only for stages that no coordinator retains (journal/exchange-release-messages.md). It also
+ * suspends the use of the disk when a reader reports that this worker is unreachable.
  */
 public final class ExchangeCleaner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExchangeCleaner.class);
@@ -43,6 +44,7 @@ public final class ExchangeCleaner implements AutoCloseable {
   private final ExchangeEvictor evictor;
   private final ExchangeDirectory directory;
   private final WorkerAddress address;
+  private final StageRetentions retentions;
   private final Map<ExchangeDirectory.Owner, Schedule> schedules = new HashMap<>();
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
@@ -52,7 +54,11 @@ public final class ExchangeCleaner implements AutoCloseable {
   private int suspensionTicks = MINIMUM_SUSPENSION_TICKS;
 
   public ExchangeCleaner(
-      Environment environment, ExchangeDirectory directory, WorkerAddress address) {
+      Environment environment,
+      ExchangeDirectory directory,
+      WorkerAddress address,
+      StageRetentions retentions) {
+    this.retentions = retentions;
     this.evictor = new ExchangeEvictor(environment, directory);
     this.directory = directory;
     this.address = address;
@@ -64,9 +70,12 @@ public final class ExchangeCleaner implements AutoCloseable {
       if (++tick == resumptionTick) {
         directory.setSuspended(false);
       }
+      Set<ExchangeDirectory.Owner> releasedStages = retentions.drainReleasedStages();
       for (Map.Entry<ExchangeDirectory.Owner, Path> stage : directory.listStages().entrySet()) {
         Schedule schedule = schedules.computeIfAbsent(stage.getKey(), owner -> new Schedule());
-        if (tick >= schedule.dueTick) {
+        if (releasedStages.contains(stage.getKey())) {
+          deleteStage(stage.getKey(), stage.getValue());
+        } else if (tick >= schedule.dueTick) {
           schedule.intervalTicks = Math.min(MAXIMUM_INTERVAL_TICKS, schedule.intervalTicks + 1);
           schedule.dueTick = tick + schedule.intervalTicks;
           checkStage(stage.getKey(), stage.getValue(), schedule);
@@ -77,11 +86,15 @@ public final class ExchangeCleaner implements AutoCloseable {
     }
   }
 
+  private void deleteStage(ExchangeDirectory.Owner owner, Path path) throws IOException {
+    ScratchDirectory.deleteRecursively(path);
+    schedules.remove(owner);
+  }
+
   private void checkStage(ExchangeDirectory.Owner owner, Path path, Schedule schedule)
       throws IOException {
-    if (!evictor.isNeeded(owner)) {
-      ScratchDirectory.deleteRecursively(path);
-      schedules.remove(owner);
+    if (!retentions.isRetained(owner) && !evictor.isNeeded(owner)) {
+      deleteStage(owner, path);
     } else if (!schedule.hasSuspended
         && Table.at(evictor.environment(), owner.table())
             .getStore()

@@ -3,6 +3,8 @@ package dev.stagewrite.cluster.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.api.JobKey;
+import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.cluster.catalog.TableCatalog;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.cluster.coordinator.Coordinator;
@@ -103,7 +105,8 @@ public final class CoordinatorServer implements AutoCloseable {
         RouteRight.OBSERVE,
         FORWARDED_POLL_TIMEOUT,
         (caller, body) ->
-            openSession(caller).awaitSubmission(RequestDecoder.decodeSubmissionKey(body)));
+            openSession(caller)
+                .awaitSubmission(RequestDecoder.decodeTableRequest(body, SubmissionKey.class)));
     addOperation(
         "explain",
         RouteRight.EXECUTE,
@@ -119,7 +122,8 @@ public final class CoordinatorServer implements AutoCloseable {
         RouteRight.EXECUTE,
         CoordinatorClient.EXPLAIN_TIMEOUT,
         (caller, body) -> {
-          RequestDecoder.JobListRequest request = RequestDecoder.decodeJobListRequest(body);
+          RequestDecoder.JobListRequest request =
+              RequestDecoder.decodeTableRequest(body, RequestDecoder.JobListRequest.class);
           return Map.of(
               "jobIds",
               catalog
@@ -130,12 +134,14 @@ public final class CoordinatorServer implements AutoCloseable {
         "abort",
         RouteRight.EXECUTE,
         FORWARDED_STORE_TIMEOUT,
-        (caller, body) -> openSession(caller).abortJob(RequestDecoder.decodeKey(body)));
+        (caller, body) ->
+            openSession(caller).abortJob(RequestDecoder.decodeTableRequest(body, JobKey.class)));
     addOperation(
         "profile",
         RouteRight.OBSERVE,
         FORWARDED_STORE_TIMEOUT,
-        (caller, body) -> openSession(caller).getProfile(RequestDecoder.decodeKey(body)));
+        (caller, body) ->
+            openSession(caller).getProfile(RequestDecoder.decodeTableRequest(body, JobKey.class)));
   }
 
   private void addTableOperations(TableCatalog catalog, TableOperations tables, String scheme) {

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.cluster.exchange.ExchangeCleaner;
+import dev.stagewrite.cluster.exchange.StageRetentions;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
@@ -38,6 +39,7 @@ public final class ExchangeServer implements AutoCloseable {
   private final ExchangeDirectory directory;
   private final Vertx vertx;
   private final WorkerAddress address;
+  private final StageRetentions retentions = new StageRetentions();
   private final ExchangeCleaner cleaner;
 
   /**
@@ -68,7 +70,7 @@ public final class ExchangeServer implements AutoCloseable {
       scratch.close();
       throw e;
     }
-    cleaner = new ExchangeCleaner(environment, directory, address);
+    cleaner = new ExchangeCleaner(environment, directory, address, retentions);
   }
 
   /** Returns what a process of this worker needs to store its exchange data in {@code mode}. */
@@ -78,6 +80,11 @@ public final class ExchangeServer implements AutoCloseable {
 
   public ExchangeDirectory getDirectory() {
     return directory;
+  }
+
+  /** Returns what the worker must keep current, so that this server need not poll the store. */
+  public StageRetentions getRetentions() {
+    return retentions;
   }
 
   private int bindPort() {

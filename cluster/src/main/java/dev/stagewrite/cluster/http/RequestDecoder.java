@@ -7,12 +7,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SqlSubmission;
-import dev.stagewrite.cluster.api.SubmissionKey;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -25,19 +26,21 @@ import java.util.stream.Stream;
 
 /** Decodes the bodies of the job API. It normalizes locations, and refuses unknown properties. */
 final class RequestDecoder {
+  /** Jackson would read 0.9 as the age 0, and an empty string as an omitted isDryRun. */
+  private static final ObjectMapper EXACT_MAPPER =
+      new JsonMapper.Builder((JsonMapper) Json.MAPPER.copy())
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .build();
+
   private RequestDecoder() {}
 
   record TableRequest(Location table) {}
 
   record JobListRequest(Location table, String jobIdPrefix) {
     JobListRequest {
-
       requireNonNull(jobIdPrefix, "jobIdPrefix is missing");
     }
-  }
-
-  static JobListRequest decodeJobListRequest(byte[] body) {
-    return decodeTableRequest(body, JobListRequest.class);
   }
 
   static JobSubmission decodeSubmission(byte[] body) {
@@ -46,7 +49,7 @@ final class RequestDecoder {
       completeQuery(query);
     }
     tree.putIfAbsent("shouldCommit", tree.booleanNode(true));
-    return convertTree(tree, JobSubmission.class);
+    return convertTree(Json.MAPPER, tree, JobSubmission.class);
   }
 
   static SqlSubmission decodeSqlSubmission(byte[] body) {
@@ -59,21 +62,13 @@ final class RequestDecoder {
     SqlRequest defaults = SqlRequest.of(script.path("jobId").asText(), script.path("sql").asText());
     completeOptions("script", script, defaults);
     Json.MAPPER.valueToTree(SqlSubmission.of(defaults)).forEachEntry(tree::putIfAbsent);
-    return convertTree(tree, SqlSubmission.class);
+    return convertTree(Json.MAPPER, tree, SqlSubmission.class);
   }
 
   static QueryRequest decodeQuery(byte[] body) {
     ObjectNode tree = parseBody(body);
     completeQuery(tree);
-    return convertTree(tree, QueryRequest.class);
-  }
-
-  static JobKey decodeKey(byte[] body) {
-    return decodeTableRequest(body, JobKey.class);
-  }
-
-  static SubmissionKey decodeSubmissionKey(byte[] body) {
-    return decodeTableRequest(body, SubmissionKey.class);
+    return convertTree(Json.MAPPER, tree, QueryRequest.class);
   }
 
   static Location decodeTable(byte[] body) {
@@ -88,7 +83,9 @@ final class RequestDecoder {
           "Malformed request: table is missing, or is not a string");
     }
     return convertTree(
-        tree.put("table", normalizeLocation(tree.path("table").asText()).uri()), type);
+        EXACT_MAPPER,
+        tree.put("table", normalizeLocation(tree.path("table").asText()).uri()),
+        type);
   }
 
   private static ObjectNode parseBody(byte[] body) {
@@ -156,9 +153,9 @@ final class RequestDecoder {
     return Location.parse(new Location(uri).uri());
   }
 
-  private static <T> T convertTree(JsonNode tree, Class<T> type) {
+  private static <T> T convertTree(ObjectMapper mapper, JsonNode tree, Class<T> type) {
     try {
-      return Json.MAPPER
+      return mapper
           .reader(
               DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
               DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)

@@ -1,5 +1,8 @@
 package dev.stagewrite.cluster.messages;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.exchange.LossUpdate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,25 +14,29 @@ import org.jspecify.annotations.Nullable;
  * @param cancelledIds the assignments whose result is no longer needed
  * @param endedPlans the jobs whose engines the worker can release
  * @param lossUpdate present if the worker has yet to learn of lost or replaced exchange data
+ * @param retentions the changes since the previous message, which apply before {@code endedPlans}
  */
 public record CoordinatorMessage(
     long epoch,
     List<Assignment> assignments,
     List<Long> cancelledIds,
     List<PlanKey> endedPlans,
-    @Nullable LossUpdate lossUpdate) {
+    @Nullable LossUpdate lossUpdate,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<StageRetention> retentions) {
   /** The epoch of a coordinator that does not hold the lease. */
   public static final long STANDBY_EPOCH = 0;
 
-  /** Creates a message without a loss update. */
+  /** Creates a message without a loss update or retentions. */
   public CoordinatorMessage(
       long epoch, List<Assignment> assignments, List<Long> cancelledIds, List<PlanKey> endedPlans) {
-    this(epoch, assignments, cancelledIds, endedPlans, null);
+    this(epoch, assignments, cancelledIds, endedPlans, null, List.of());
   }
 
   /** Returns a message that only carries {@code update}. */
   public static CoordinatorMessage ofLossUpdate(LossUpdate update) {
-    return new CoordinatorMessage(STANDBY_EPOCH, List.of(), List.of(), List.of(), update);
+    return new CoordinatorMessage(
+        STANDBY_EPOCH, List.of(), List.of(), List.of(), update, List.of());
   }
 
   /** Returns a message that only cancels assignments. */

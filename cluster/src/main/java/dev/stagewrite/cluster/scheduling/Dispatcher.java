@@ -265,6 +265,11 @@ final class Dispatcher {
     workersWithDirectives.clear();
   }
 
+  void sendRetentions() {
+    workers.stream().filter(WorkerSession::hasRetentions).forEach(workersWithDirectives::add);
+    sendDirectives();
+  }
+
   void sendLossUpdates() {
     workers.stream().filter(WorkerSession::hasLossUpdate).forEach(workersWithDirectives::add);
     sendDirectives();

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.exchange.IndexGroupId;
 import dev.stagewrite.plan.MergeRanges;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,12 @@ public interface JobListener {
    * 16).
    */
   void restartStage(int lostBatchIndex, int consumerBatchIndex);
+
+  /**
+   * Stores a group of an exchange index again. The listener must later call {@link
+   * Scheduler#finishIndexRebuild}, or stop the job.
+   */
+  void rebuildIndexGroup(IndexGroupId id);
 
   /** Returns whether a worker can run the job. The result must depend only on {@code versions}. */
   boolean canRunOn(WorkerVersions versions);

@@ -98,7 +98,7 @@ final class ReportHandler {
 
   /** Restores the attempts of a worker that was silent, and cancels those that lost meanwhile. */
   private void restoreDeliveries(WorkerSession worker, long nowNanos) {
-    worker.isUnresponsive = false;
+    worker.setUnresponsive(false);
     for (Delivery delivery : List.copyOf(worker.deliveries.values())) {
       JobSchedule job = delivery.job;
       if (job != null
@@ -134,6 +134,8 @@ final class ReportHandler {
           lossMonitor.addReportedLoss(job, delivery, failure.loss(), nowNanos);
           hasQueuedRecoveryWork = true;
         }
+      } else if (failure != null && failure.missingIndex() != null) {
+        job.indexRepairs.addReport(delivery, failure.missingIndex(), failure.message());
       } else if (failure != null) {
         if (failure.code() != ErrorCode.STORE_UNAVAILABLE) {
           job.failures.addFailedAttempt(batchIndex, delivery.worker);

@@ -9,10 +9,14 @@ import dev.stagewrite.cluster.api.StageProgress;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
+import dev.stagewrite.cluster.messages.StageRetention;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
+import dev.stagewrite.exchange.IndexGroupId;
 import dev.stagewrite.exchange.StageCopies;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +141,37 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
   }
 
   /**
+   * Tells each worker, with its next assignment at the latest, to keep the files of these stages.
+   */
+  public synchronized void retainStages(JobSchedule job, List<ExchangeDirectory.Owner> stages) {
+    if (dispatcher.jobs.contains(job)) {
+      job.retainedStages.addAll(stages);
+      List<StageRetention> retentions = toRetentions(stages, /* isReleased= */ false);
+      dispatcher.workers.forEach(worker -> worker.enqueueRetentions(retentions));
+    }
+  }
+
+  /** Tells the workers to delete their files of these stages, also after the job was removed. */
+  public synchronized void releaseStages(JobSchedule job, List<ExchangeDirectory.Owner> stages) {
+    if (!stages.isEmpty()) {
+      stages.forEach(job.retainedStages::remove);
+      List<StageRetention> retentions = toRetentions(stages, /* isReleased= */ true);
+      dispatcher.workers.forEach(worker -> worker.enqueueRetentions(retentions));
+      dispatcher.sendRetentions();
+    }
+  }
+
+  /** As {@link #releaseStages}, for all stages of a job that was committed or aborted. */
+  public synchronized void releaseAllStages(JobSchedule job) {
+    releaseStages(job, List.copyOf(job.retainedStages));
+  }
+
+  private static List<StageRetention> toRetentions(
+      Collection<ExchangeDirectory.Owner> stages, boolean isReleased) {
+    return stages.stream().map(stage -> new StageRetention(stage, isReleased)).toList();
+  }
+
+  /**
    * Suspends the recomputations of a resumed job until the returned action has received the copies
    * of one of its opened stages.
    */
@@ -199,6 +234,11 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     }
   }
 
+  /** Resumes the dispatch of a job after {@link JobListener#rebuildIndexGroup}. */
+  public synchronized void finishIndexRebuild(JobSchedule job, IndexGroupId id) {
+    job.indexRepairs.finishRebuild(id, nanoClock.getAsLong());
+  }
+
   /** Detects silent workers, and assigns what no message has triggered. */
   public synchronized void runTick() {
     long nowNanos = nanoClock.getAsLong();
@@ -212,7 +252,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
             worker.name,
             worker.deliveries.size());
         abandonDeliveries(worker);
-        worker.isUnresponsive = true;
+        worker.setUnresponsive(true);
       }
     }
     workerlessNanos =
@@ -331,6 +371,8 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
     }
     dispatcher.addWorker(worker);
     lossMonitor.addWorker(worker);
+    dispatcher.jobs.forEach(
+        job -> worker.enqueueRetentions(toRetentions(job.retainedStages, /* isReleased= */ false)));
     dispatcher.jobs.forEach(job -> adoptDeliveries(worker, job));
     dispatcher.jobs.forEach(job -> job.crashes.advanceExperiment(dispatcher.workers, nowNanos));
     LOGGER.debug("worker={} registered with slotCount={}", worker.name, worker.slotCount);
@@ -345,8 +387,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
         delivery.job = job;
         delivery.isAdopted = true;
         job.crashes.removeLoss(delivery);
-        job.share.pendingCount += worker.isPending(delivery) ? 1 : 0;
-        job.share.computingCount += worker.isComputing(delivery) ? 1 : 0;
+        worker.countInShare(delivery, 1);
         if (!worker.isUnresponsive) {
           job.addAttempt(delivery);
         }

@@ -9,7 +9,7 @@ final class SlotShare {
   /** Bounds the wait of a job that has used idle slots, to that for one long batch. */
   private static final double CREDIT_LIMIT_NANOS = 10e9;
 
-  /** The job's deliveries that have yet to release a slot. */
+  /** The job's deliveries on responsive workers that have yet to release a slot. */
   int pendingCount;
 
   /** Those of them that are presumed to occupy one. */

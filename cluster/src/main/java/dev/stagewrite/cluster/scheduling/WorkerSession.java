@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.PlanKey;
+import dev.stagewrite.cluster.messages.StageRetention;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
@@ -42,7 +43,10 @@ final class WorkerSession {
   final Map<Long, Delivery> deliveries = new LinkedHashMap<>();
 
   long silenceNanos;
+
+  /** Changed only by {@link #setUnresponsive}. */
   boolean isUnresponsive;
+
   boolean isDraining;
   long stagedBatchCount;
   long failureCount;
@@ -64,6 +68,7 @@ final class WorkerSession {
   private final List<Assignment> unsentAssignments = new ArrayList<>();
   private final List<Long> unsentCancellations = new ArrayList<>();
   private final List<Replacement> unsentReplacements = new ArrayList<>();
+  private final List<StageRetention> unsentRetentions = new ArrayList<>();
   private @Nullable Set<String> unsentLostInstanceIds;
   private long load;
   private double slowdown = 1;
@@ -165,9 +170,7 @@ final class WorkerSession {
     }
     waiting.add(index, delivery);
     load += delivery.load;
-    if (delivery.job != null) {
-      delivery.job.share.pendingCount++;
-    }
+    updateShare(delivery, 1, 0);
     startWaiting(nowNanos);
   }
 
@@ -177,10 +180,7 @@ final class WorkerSession {
     if (wasComputing || waiting.remove(delivery)) {
       delivery.hasStarted = true;
       load -= delivery.load;
-      if (delivery.job != null) {
-        delivery.job.share.pendingCount--;
-        delivery.job.share.computingCount -= wasComputing ? 1 : 0;
-      }
+      updateShare(delivery, -1, wasComputing ? -1 : 0);
       startWaiting(nowNanos);
     }
   }
@@ -202,9 +202,7 @@ final class WorkerSession {
           delivery -> {
             computing.remove(delivery);
             delivery.hasStarted = false;
-            if (delivery.job != null) {
-              delivery.job.share.computingCount--;
-            }
+            updateShare(delivery, 0, -1);
             waiting.remove(holder);
             waiting.addAll(0, List.of(holder, delivery));
             startWaiting(nowNanos);
@@ -222,9 +220,29 @@ final class WorkerSession {
       next.hasStarted = true;
       next.startedAtNanos = nowNanos;
       computing.add(next);
-      if (next.job != null) {
-        next.job.share.computingCount++;
-      }
+      updateShare(next, 0, 1);
+    }
+  }
+
+  /**
+   * The slots of an unresponsive worker are not shared out, so its deliveries count in no share.
+   * They would otherwise keep their jobs from the other workers.
+   */
+  void setUnresponsive(boolean value) {
+    deliveries.values().forEach(delivery -> countInShare(delivery, -1));
+    isUnresponsive = value;
+    deliveries.values().forEach(delivery -> countInShare(delivery, 1));
+  }
+
+  /** Adds a delivery to its job's share if {@code sign} is 1, and removes it if that is -1. */
+  void countInShare(Delivery delivery, int sign) {
+    updateShare(delivery, isPending(delivery) ? sign : 0, isComputing(delivery) ? sign : 0);
+  }
+
+  private void updateShare(Delivery delivery, int pendingChange, int computingChange) {
+    if (delivery.job != null && !isUnresponsive) {
+      delivery.job.share.pendingCount += pendingChange;
+      delivery.job.share.computingCount += computingChange;
     }
   }
 
@@ -244,6 +262,16 @@ final class WorkerSession {
         unsentLostInstanceIds = update.lostInstanceIds();
       }
     }
+  }
+
+  void enqueueRetentions(List<StageRetention> retentions) {
+    if (instanceId != null) {
+      unsentRetentions.addAll(retentions);
+    }
+  }
+
+  boolean hasRetentions() {
+    return !unsentRetentions.isEmpty();
   }
 
   boolean hasLossUpdate() {
@@ -266,7 +294,9 @@ final class WorkerSession {
             endedPlans,
             hasLossUpdate()
                 ? new LossUpdate(unsentLostInstanceIds, List.copyOf(unsentReplacements))
-                : null));
+                : null,
+            List.copyOf(unsentRetentions)));
+    unsentRetentions.clear();
     unsentLostInstanceIds = null;
     unsentReplacements.clear();
     unsentAssignments.clear();

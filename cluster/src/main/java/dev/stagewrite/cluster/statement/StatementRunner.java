@@ -11,8 +11,10 @@ import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import dev.stagewrite.query.statement.SqlRequest;
@@ -114,7 +116,11 @@ record StatementRunner(
       return StatementResult.ofMessage(change.applyChange(environment));
     }
     if (plan instanceof StatementPlan.RunJob job) {
-      return runJob(submission, job.request(), progress);
+      try {
+        return runJob(submission, job.request(), progress);
+      } catch (StagewriteException e) {
+        throw submission.shouldAbortOnFailure() ? abortFailedJob(job.request(), e) : e;
+      }
     }
     return StatementResult.ofMessage(
         plan instanceof StatementPlan.ChangeNothing nothing
@@ -151,20 +157,44 @@ record StatementRunner(
     return StatementResult.ofJob(jobs.runJob(job.toResumeOnly(), listener));
   }
 
+  /** Returns the failure to report. A job that may still commit is left to the resend. */
+  private StagewriteException abortFailedJob(QueryRequest request, StagewriteException failure) {
+    if (failure.getCode() == ErrorCode.STORE_UNAVAILABLE
+        || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      return failure;
+    }
+    try {
+      jobs.abortJob(new JobKey(request.table(), request.jobId()));
+    } catch (StagewriteException e) {
+      // A job that was refused during planning is not stored.
+      failure.addSuppressed(e);
+    }
+    return new StagewriteException(
+        failure.getCode(),
+        String.valueOf(failure.getMessage()).replace(Job.RESTART_ADVICE, "Run the statement again"),
+        failure);
+  }
+
   private static QueryRequest applyIncremental(SqlSubmission submission, QueryRequest job) {
     return job.mode() == WriteMode.OVERWRITE ? job.withIncremental(submission.incremental()) : job;
   }
 
-  private static StatementResult describeEarlierRun(int number, ScriptProgress.State state) {
+  private StatementResult describeEarlierRun(int number, ScriptProgress.State state) {
     CommitResult commit = state.commit();
-    return state.statementNumber() == number && commit != null
-        ? StatementResult.ofJob(
-            JobProgress.ofEmpty(
-                    new JobKey(requireNonNull(state.table()), commit.jobId()),
-                    JobProgress.Phase.COMMITTED,
-                    null)
-                .withResult(commit, 0)
-                .withEarlierOutcome())
-        : StatementResult.ofMessage("Statement " + number + " has finished in an earlier run");
+    if (state.statementNumber() != number || commit == null) {
+      return StatementResult.ofMessage("Statement " + number + " has finished in an earlier run");
+    }
+    JobKey key = new JobKey(requireNonNull(state.table()), commit.jobId());
+    boolean isRolledBack =
+        Table.at(environment, key.table())
+            .findHead()
+            .filter(head -> head.isRolledBack(commit.version()))
+            .isPresent();
+    return StatementResult.ofJob(
+        JobProgress.ofEmpty(key, JobProgress.Phase.COMMITTED, null)
+            .withResult(commit, 0)
+            .withEarlierOutcome()
+            .withPhase(
+                isRolledBack ? JobProgress.Phase.ROLLED_BACK : JobProgress.Phase.COMMITTED, null));
   }
 }

@@ -8,6 +8,7 @@ import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.process.ChildProcess;
 import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
+import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
@@ -16,6 +17,7 @@ import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -60,6 +62,7 @@ final class ProcessExecutor implements AttemptExecutor {
   private final WorkerSettings settings;
   private final @Nullable ExchangeSettings exchange;
   private final Map<String, String> variables;
+  private final long memoryLimitBytes;
   private final Consumer<Event> listener;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -103,6 +106,8 @@ final class ProcessExecutor implements AttemptExecutor {
     private List<Long> filteringIds = List.of();
     private int loadedJobCount;
     private boolean isKilled;
+    private long residentBytes;
+    private volatile boolean hasPassedMemoryLimit;
 
     Child(Optional<JobKey> suspect) {
       this.suspect = suspect;
@@ -118,7 +123,7 @@ final class ProcessExecutor implements AttemptExecutor {
                 recordEvent(this, event);
                 listener.accept(event);
               },
-              exit -> handleExit(this, exit));
+              exit -> handleExit(this, hasPassedMemoryLimit ? describeMemoryKill() : exit));
       if (lostInstanceIds != null) {
         process.sendMessage(
             CoordinatorMessage.ofLossUpdate(
@@ -136,11 +141,14 @@ final class ProcessExecutor implements AttemptExecutor {
     }
   }
 
+  /** {@code memoryLimitBytes} applies to the sum of all engine processes. */
   ProcessExecutor(
       WorkerSettings settings,
+      long memoryLimitBytes,
       @Nullable ExchangeSettings exchange,
       Map<String, String> variables,
       Consumer<Event> listener) {
+    this.memoryLimitBytes = memoryLimitBytes;
     this.variables = variables;
     this.exchange = exchange;
     this.settings = settings;
@@ -331,7 +339,31 @@ final class ProcessExecutor implements AttemptExecutor {
         child.killProcess();
       }
     }
+    enforceMemoryLimit();
     children.computeIfAbsent(Optional.empty(), Child::new);
+  }
+
+  /**
+   * DuckDB's own limit misses some allocations, such as those of {@code mode}. The kernel could end
+   * the whole container, with its exchange data. This kill counts as a crash of one process.
+   */
+  private void enforceMemoryLimit() {
+    children.values().forEach(child -> child.residentBytes = child.process.readResidentBytes());
+    if (children.values().stream().mapToLong(child -> child.residentBytes).sum() > memoryLimitBytes
+        && children.values().stream()
+            .noneMatch(child -> child.isKilled || child.hasPassedMemoryLimit)) {
+      Child largest =
+          Collections.max(
+              children.values(), Comparator.comparingLong(child -> child.residentBytes));
+      largest.hasPassedMemoryLimit = true;
+      largest.process.killProcess();
+    }
+  }
+
+  private String describeMemoryKill() {
+    return "a kill at the worker's limit of "
+        + ByteSizes.formatSize(memoryLimitBytes)
+        + " for engine processes. Give the worker more memory, or pass a smaller --batch-size";
   }
 
   @Override

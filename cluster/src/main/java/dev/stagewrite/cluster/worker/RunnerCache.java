@@ -15,6 +15,7 @@ import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.EngineSettings;
 import dev.stagewrite.engine.MemoryPool;
 import dev.stagewrite.exchange.ExchangeFetcher;
+import dev.stagewrite.exchange.IndexAccess;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.EngineCache;
 import java.nio.file.Path;
@@ -103,7 +104,9 @@ final class RunnerCache {
         if (loadJob().getPlan().chunkHashes().size() == 1) {
           loadJob().readBatchInput(0, JsonNode.class);
         }
-        runner = new BatchRunner(loadJob(), engineSettings, engineCache, memoryPool);
+        runner =
+            new BatchRunner(
+                loadJob(), engineSettings, engineCache, memoryPool, IndexAccess.READ_ONLY);
       }
       return runner;
     }

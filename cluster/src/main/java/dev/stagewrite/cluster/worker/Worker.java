@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.worker;
 
 import dev.stagewrite.cluster.concurrent.ThreadPools;
+import dev.stagewrite.cluster.exchange.StageRetentions;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.MessageEndpoint;
@@ -15,6 +16,8 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.EngineVersion;
+import dev.stagewrite.engine.MemoryBudget;
+import dev.stagewrite.engine.MemoryPool;
 import dev.stagewrite.engine.ScratchDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +70,7 @@ public final class Worker
   private final List<WorkerMessage.Computed> unsentComputed = new ArrayList<>();
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
   private final List<Location> unsentStoredObjects = new ArrayList<>();
+  private @Nullable StageRetentions retentions;
   private @Nullable Link activeLink;
   private long activeEpoch;
   private boolean needsRegistration;
@@ -118,7 +122,14 @@ public final class Worker
     this(
         settings,
         exchange == null ? null : exchange.address().instanceId(),
-        (ownSettings, listener) -> new ProcessExecutor(ownSettings, exchange, variables, listener));
+        (ownSettings, listener) ->
+            new ProcessExecutor(
+                ownSettings,
+                MemoryBudget.computeProcessLimitBytes(
+                    settings.slotMemoryBytes() * MemoryPool.countShares(settings.slotCount())),
+                exchange,
+                variables,
+                listener));
   }
 
   private Worker(
@@ -165,6 +176,11 @@ public final class Worker
     coordinatorSide.complete(coordinator.acceptConnection(workerSide::receiveMessage));
     workerSide.receiveMessage(CoordinatorMessage.ofHeartbeat(epoch));
     sendMessage();
+  }
+
+  /** Keeps {@code target} current. Call it before the first connection. */
+  public synchronized void forwardRetentions(StageRetentions target) {
+    retentions = target;
   }
 
   /** Returns the current state. */
@@ -226,6 +242,9 @@ public final class Worker
       selectActiveLink();
     }
     if (link.equals(activeLink)) {
+      if (retentions != null) {
+        retentions.applyMessage(message);
+      }
       List<Assignment> accepted =
           message.assignments().stream().filter(this::addAssignment).toList();
       message.cancelledIds().forEach(this::removeAssignment);
@@ -235,7 +254,8 @@ public final class Worker
               accepted,
               message.cancelledIds(),
               message.endedPlans(),
-              message.lossUpdate()));
+              message.lossUpdate(),
+              List.of()));
     } else {
       sendStandbyHeartbeat(link);
     }
@@ -258,6 +278,9 @@ public final class Worker
       activeLink = selected;
       activeEpoch = selectedEpoch;
       needsRegistration = true;
+      if (retentions != null) {
+        retentions.clearRetainedStages();
+      }
       scheduleSend();
       links.stream().filter(link -> !link.equals(activeLink)).forEach(this::sendStandbyHeartbeat);
     }

@@ -43,7 +43,7 @@ public record WorkerSettings(String name, int slotCount, Path scratchRoot, long 
                 MemoryBudget.MACHINE_BYTES / MACHINE_BYTES_PER_SLOT));
   }
 
-  /** Returns settings whose slots share half of the machine's or the container's memory. */
+  /** Returns settings whose slots share up to half of the machine's or the container's memory. */
   public static WorkerSettings of(String name, int slotCount, Path scratchRoot) {
     return new WorkerSettings(
         name,

@@ -16,6 +16,8 @@ import dev.stagewrite.cluster.worker.EvictionReporter;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerDrain;
 import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.exchange.LossUpdate;
@@ -43,9 +45,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +76,9 @@ class WorkerExchangeTest {
   private final Set<Location> storedExchangeObjects = ConcurrentHashMap.newKeySet();
   private final Set<InterceptingObjectStore.Operation> hintOperations =
       ConcurrentHashMap.newKeySet();
+  private final Queue<String> workerRequests = new ConcurrentLinkedQueue<>();
+  private volatile Consumer<Location> beforeCoordinatorWrite = location -> {};
+  private volatile Consumer<Location> beforeWorkerRequest = location -> {};
   private volatile boolean hasReadFromStore;
   private String amountSql = "amount";
   private String eventsSql = "events";
@@ -88,6 +98,9 @@ class WorkerExchangeTest {
         cluster.startCoordinator(
             "_cluster",
             (operation, location) -> {
+              if (operation == InterceptingObjectStore.Operation.PUT) {
+                beforeCoordinatorWrite.accept(location);
+              }
               if (operation == InterceptingObjectStore.Operation.PUT
                   && location.uri().contains("/stages/" + interceptedStageIndex + "-")) {
                 beforeSecondStage.run();
@@ -114,6 +127,74 @@ class WorkerExchangeTest {
     runJob();
     assertThat(usedBothDisks).isTrue();
     assertThat(storedExchangeObjects).isEmpty();
+    ClusterFixture.waitUntil(() -> listDisk(0).isEmpty() && listDisk(1).isEmpty());
+  }
+
+  @Test
+  void consumersWaitUntilTheCoordinatorHasStoredTheIndex() throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    AtomicInteger writeCount = new AtomicInteger();
+    AtomicBoolean hasReadEarly = new AtomicBoolean();
+    beforeCoordinatorWrite =
+        location -> {
+          if (location.getName().equals("index-0") && writeCount.incrementAndGet() <= 6) {
+            throw StagewriteException.of(ErrorCode.STORE_UNAVAILABLE, "Injected outage");
+          }
+        };
+    beforeWorkerRequest =
+        location -> {
+          if (location.getName().equals("index-0") && writeCount.get() <= 6) {
+            hasReadEarly.set(true);
+          }
+        };
+
+    runJob();
+
+    assertThat(hasReadEarly).isFalse();
+    assertThat(writeCount).hasValue(7);
+    assertThat(workerRequests).doesNotContain("PUT index-0");
+  }
+
+  @Test
+  void onlyTheCoordinatorRebuildsADeletedIndex() throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    AtomicInteger writeCount = new AtomicInteger();
+    AtomicBoolean isDeleted = new AtomicBoolean();
+    beforeCoordinatorWrite =
+        location -> writeCount.addAndGet(location.getName().equals("index-0") ? 1 : 0);
+    beforeWorkerRequest =
+        location -> {
+          synchronized (isDeleted) {
+            if (location.getName().equals("index-0") && !isDeleted.getAndSet(true)) {
+              cluster.getEnvironment().store().deleteObjects(List.of(location));
+            }
+          }
+        };
+
+    runJob();
+
+    assertThat(writeCount).hasValue(2);
+    assertThat(workerRequests).doesNotContain("PUT index-0");
+  }
+
+  @Test
+  void workersDoNotPollTheStoreForAStageOfARunningJob() throws Exception {
+    startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    List<String> requests = new CopyOnWriteArrayList<>();
+    beforeSecondStage =
+        () -> {
+          // The last request of each check of a stage is for the worker's own marker.
+          ClusterFixture.waitUntil(
+              () -> workerRequests.stream().anyMatch(text -> text.startsWith("HEAD unreachable-")));
+          requests.addAll(workerRequests);
+        };
+
+    runJob();
+
+    assertThat(requests).isNotEmpty().doesNotContain("HEAD released");
     ClusterFixture.waitUntil(() -> listDisk(0).isEmpty() && listDisk(1).isEmpty());
   }
 
@@ -291,6 +372,8 @@ class WorkerExchangeTest {
               @Override
               protected <T> T intercept(
                   Operation operation, Location location, Function<ObjectStore, T> request) {
+                workerRequests.add(operation + " " + location.getName());
+                beforeWorkerRequest.accept(location);
                 if (operation == Operation.PUT
                     && location.uri().matches(".*/_exchange/.*/\\d+-[^/]+")) {
                   storedExchangeObjects.add(location);
@@ -325,6 +408,7 @@ class WorkerExchangeTest {
             environment.withExchange(storages.get(storages.size() - 1)),
             new WorkerSettings("worker" + servers.size(), 1, directory, 500_000_000));
     resources.push(worker);
+    worker.forwardRetentions(server.getRetentions());
     reporters.add(new EvictionReporter(worker, server.getDirectory()));
     resources.push(reporters.get(reporters.size() - 1));
     drains.add(new WorkerDrain(worker, new ExchangeEvictor(environment, server.getDirectory())));

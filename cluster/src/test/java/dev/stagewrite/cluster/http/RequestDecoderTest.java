@@ -24,4 +24,14 @@ class RequestDecoderTest {
     assertThatThrownBy(() -> RequestDecoder.decodeQuery(body.getBytes(UTF_8)))
         .hasMessageContaining(expectedMessage);
   }
+
+  @ParameterizedTest
+  @CsvSource({"olderThanMillis, 0.9", "retainLast, '\"\"'", "isDryRun, '\"\"'"})
+  void refusesTableOperationWithValueOfAnotherType(String name, String value) {
+    byte[] body =
+        "{\"table\": \"s3://warehouse/t\", \"%s\": %s}".formatted(name, value).getBytes(UTF_8);
+
+    assertThatThrownBy(() -> RequestDecoder.decodeTableRequest(body, TableOperations.Expiry.class))
+        .hasMessageContaining("Malformed");
+  }
 }

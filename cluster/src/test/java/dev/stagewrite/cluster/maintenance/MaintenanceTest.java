@@ -115,6 +115,32 @@ class MaintenanceTest {
   }
 
   @Test
+  void tableWithNothingToCompactGetsNoVersion() {
+    appendFiles(0, 1, ENABLED);
+    maintainTable();
+    assertThat(listVersions()).containsExactly(1L);
+  }
+
+  @Test
+  void smallFilesAreCompactedBesideALargePartition() {
+    String sql = "SELECT %d AS day, (hash(range) %% 1000000007)::BIGINT AS id FROM range(%d)";
+    commitJob(
+        QueryRequest.of("large", location, sql.formatted(1, 100_000), Map.of())
+            .withPartitionBy(List.of("day"))
+            .withProperties(ENABLED));
+    commitJob(QueryRequest.ofCompaction("compaction", location));
+    for (String jobId : List.of("first", "second")) {
+      commitJob(
+          QueryRequest.of(jobId, location, sql.formatted(2, 10), Map.of())
+              .withMode(WriteMode.APPEND));
+    }
+
+    maintainTable();
+
+    assertThat(table.loadHead().getSnapshot(null).summary()).containsEntry("total-data-files", "2");
+  }
+
+  @Test
   void yieldsToAnOpenJobAndKeepsItsBase() {
     appendFiles(0, 2, EXPIRING);
     stageJob(createUpsert());

@@ -14,6 +14,7 @@ import dev.stagewrite.core.exchange.Replacement;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.exchange.IndexGroupId;
 import dev.stagewrite.plan.MergeRanges;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +38,7 @@ abstract class SchedulerFixture {
   final List<Failure> jobFailures = new ArrayList<>();
   final List<FakeWorker> workers = new ArrayList<>();
   final List<List<Integer>> restarts = new ArrayList<>();
+  final List<IndexGroupId> rebuiltIndexGroups = new ArrayList<>();
   boolean isCommitterStalled;
   boolean isPublishing = true;
   final Map<Integer, MergeRanges.Readers> mergeBatchesByProducer = new HashMap<>();
@@ -155,6 +157,11 @@ abstract class SchedulerFixture {
               @Override
               public boolean canRunOn(WorkerVersions versions) {
                 return versions.equals(VERSIONS);
+              }
+
+              @Override
+              public void rebuildIndexGroup(IndexGroupId id) {
+                rebuiltIndexGroups.add(id);
               }
 
               @Override

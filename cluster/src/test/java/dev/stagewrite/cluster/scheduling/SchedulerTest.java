@@ -135,6 +135,7 @@ class SchedulerTest extends SchedulerFixture {
     assertThat(
             JobProfile.of(
                     JobProgress.ofEmpty(job.plan.job(), JobProgress.Phase.RUNNING, null),
+                    null,
                     "",
                     0,
                     3000,

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.messages.Assignment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharingTest extends SchedulerFixture {
   private List<String> listJobIds(FakeWorker worker) {
@@ -56,6 +59,32 @@ class SharingTest extends SchedulerFixture {
     }
 
     assertThat((double) shortMillis / (double) totalMillis).isBetween(0.4, 0.6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attemptOnASilentWorkerTakesNothingFromItsJobsShare(boolean workerReturns) {
+    FakeWorker silent = new FakeWorker(1);
+    JobSchedule job = addJob("invoices", 2, 0, InjectedFaults.NONE);
+    FakeWorker other = new FakeWorker(1);
+    addJob("endless", 10_000, 0, InjectedFaults.NONE);
+    silent.isSilent = true;
+    advanceClock(5200);
+
+    List<String> stagedJobIds = new ArrayList<>();
+    for (int step = 0; step < 20; step++) {
+      stagedJobIds.add(other.stageOldest(20).plan().job().jobId());
+      advanceClock(20);
+    }
+    assertThat(stagedJobIds).filteredOn("invoices"::equals).hasSize(2);
+
+    if (workerReturns) {
+      silent.sendEvents(List.of(), List.of());
+    } else {
+      silent.connection.closeConnection();
+    }
+    assertThat(job.share.pendingCount).isZero();
+    assertThat(job.share.computingCount).isZero();
   }
 
   @Test

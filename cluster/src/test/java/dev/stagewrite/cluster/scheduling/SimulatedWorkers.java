@@ -10,6 +10,7 @@ import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.exchange.IndexGroupId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -79,6 +80,11 @@ final class SimulatedWorkers {
               @Override
               public boolean canRunOn(WorkerVersions versions) {
                 return true;
+              }
+
+              @Override
+              public void rebuildIndexGroup(IndexGroupId id) {
+                throw new AssertionError("No index was missing");
               }
 
               @Override

@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -12,6 +13,7 @@ import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.testing.TestCatalog;
@@ -166,16 +168,7 @@ class WriteStatementTest extends StatementTestBase {
       String stagedSql, String rivalSql, String expectedRows) {
     String namespace = "race" + Math.abs((stagedSql + rivalSql).hashCode());
     runSql("CREATE TABLE " + namespace + ".t AS SELECT 1 AS a, 2 AS b");
-    QueryRequest request;
-    try (PlanningEngineCache engines = new PlanningEngineCache()) {
-      request =
-          ((StatementPlan.RunJob)
-                  StatementPlanner.planStatement(
-                      environment,
-                      engines,
-                      SqlRequest.of("staged", stagedSql.replace("ns.", namespace + "."))))
-              .request();
-    }
+    QueryRequest request = planStatement(stagedSql.replace("ns.", namespace + "."));
     cluster.runJob(new JobSubmission(request, false, InjectedFaults.NONE), progress -> {});
     runSql(rivalSql.replace("ns.", namespace + "."));
 
@@ -187,6 +180,48 @@ class WriteStatementTest extends StatementTestBase {
     } else {
       cluster.runJob(JobSubmission.of(request), progress -> {});
       assertThat(selectRows("FROM " + namespace + ".t ORDER BY 1")).isEqualTo(expectedRows);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      copy-on-write | UPDATE ns.t SET a = 7 WHERE a = 1 | [[3, 4], [5, 6], [7, 2]]
+      merge-on-read | UPDATE ns.t SET a = 7 WHERE a = 1 | [[3, 4], [5, 6], [7, 2]]
+      copy-on-write | DELETE FROM ns.t WHERE a = 1      | [[3, 4], [5, 6]]
+      copy-on-write |                                   | [[1, 2], [3, 4], [5, 6]]
+      """)
+  void rewriteKeepsAColumnThatARollbackRestores(String mode, String sql, String expectedRows) {
+    String namespace = "restored" + Math.abs((mode + sql).hashCode());
+    String script =
+        """
+        CREATE TABLE ns.t WITH ('format-version' = 3, 'write.update.mode' = '%s') AS FROM (VALUES (1, 2), (3, 4)) v(a, b);
+        INSERT INTO ns.t VALUES (5, 6);
+        ALTER TABLE ns.t DROP b
+        """;
+    runSql(script.formatted(mode).replace("ns.", namespace + "."));
+    QueryRequest request =
+        sql == null
+            ? QueryRequest.ofCompaction("staged", getTable(namespace + "/t").getLocation())
+            : planStatement(sql.replace("ns.", namespace + "."));
+    cluster.runJob(new JobSubmission(request, false, InjectedFaults.NONE), progress -> {});
+    new VersionManager(getTable(namespace + "/t")).rollBack(2, false);
+
+    Throwable failure =
+        catchThrowable(() -> cluster.runJob(JobSubmission.of(request), progress -> {}));
+    cluster.runJob(JobSubmission.of(request).toRestart(), progress -> {});
+
+    assertThat(selectRows("FROM " + namespace + ".t ORDER BY 1")).isEqualTo(expectedRows);
+    assertThat(failure).hasMessageContaining("a rollback may have restored column 'b'");
+  }
+
+  private QueryRequest planStatement(String sql) {
+    try (PlanningEngineCache engines = new PlanningEngineCache()) {
+      return ((StatementPlan.RunJob)
+              StatementPlanner.planStatement(environment, engines, SqlRequest.of("staged", sql)))
+          .request();
     }
   }
 

@@ -94,8 +94,7 @@ record CatalogTableChange(Job job) implements TableChange {
   @Override
   public @Nullable Long countReplacedRows(Snapshot current, RowBalance balance) {
     return current.deleteManifests(job.getTable().getFileIo()).isEmpty()
-            && balance.deletes().hasOnlyVectors()
-        ? balance.countHiddenRows()
+        ? balance.findExactHiddenRowCount()
         : null;
   }
 

@@ -1,6 +1,5 @@
 package dev.stagewrite.core.commit;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
@@ -8,30 +7,20 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.job.TableProperties;
-import dev.stagewrite.core.job.TableUpgrader;
-import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Intervals;
-import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,31 +41,20 @@ public final class Committer {
 
   private static final long REFRESH_INTERVAL_MILLIS = 1000;
 
-  /** Files are checked again after this time for each file, so that this costs a fixed share. */
-  private static final long CHECK_AGE_MILLIS_PER_FILE = 100;
-
-  private static final long MAXIMUM_CHECK_AGE_MILLIS = Duration.ofMinutes(10).toMillis();
-
   private final Job job;
   private final Table table;
   private final TableChange change;
   private final JobStateMachine stateMachine;
   private final FragmentCollector collector;
   private final ProgressRecovery recovery;
+  private final CommitChecks commitChecks;
+  private final CandidateWriter writer;
   private final IntFunction<@Nullable String> generationOfIndex;
   private final AtomicReference<@Nullable CommitBase> preparedBase = new AtomicReference<>();
   private final AtomicLong nextRefreshMillis = new AtomicLong(Long.MIN_VALUE);
-  private final AtomicBoolean hasPublishedBatch = new AtomicBoolean();
-
-  /** No check of a file is older. */
-  private volatile long oldestCheckMillis;
 
   private volatile String commitPhases = "";
-  private volatile VersionChecker checker = this::refuseChecks;
-  private volatile List<String> jobChecks;
-  private volatile @Nullable String contentDigest;
   private volatile boolean isCancelled;
-  private volatile @Nullable AddedManifests statedManifests;
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -95,9 +73,8 @@ public final class Committer {
     this.collector = new FragmentCollector(job);
     this.recovery = new ProgressRecovery(job, collector, generationOfIndex);
     this.generationOfIndex = generationOfIndex;
-    this.oldestCheckMillis = table.getEnvironment().clock().millis();
-    this.jobChecks =
-        job.getPlan().producer().path("checks").valueStream().map(JsonNode::asText).toList();
+    this.commitChecks = new CommitChecks(job);
+    this.writer = new CandidateWriter(job, collector, commitChecks);
   }
 
   /**
@@ -115,13 +92,7 @@ public final class Committer {
    */
   public void registerFragment(Fragment fragment) {
     job.checkFragment(fragment, generationOfIndex);
-    long nowMillis = table.getEnvironment().clock().millis();
-    // No file is checked before it is registered, so the time of earlier stages does not count.
-    if (job.getPlan().isPublished(fragment.batchIndex())
-        && !hasPublishedBatch.getAndSet(true)
-        && collector.getTotals().fileCount() == 0) {
-      oldestCheckMillis = nowMillis;
-    }
+    writer.startCheckAge(fragment);
     collector.registerFragment(fragment);
   }
 
@@ -153,7 +124,7 @@ public final class Committer {
           && job.isCurrent(observation.state())) {
         CommitBase base = readBase(observation, table.findHead().orElse(null));
         preparedBase.set(base);
-        warmUpEncoding(base);
+        writer.warmUpEncoding(base);
       }
     } catch (StagewriteException e) {
       LOGGER.debug("job={} was not prepared: {}", job.getId(), e.getMessage());
@@ -194,8 +165,7 @@ public final class Committer {
    */
   public List<PublishableFile> listStagedFiles() {
     List<RangeRecord> ranges = recovery.recoverAllRanges();
-    StagingReader.getSmallRequestParallelism(job)
-        .forEach(collector.getPendingRequests(), Runnable::run);
+    writer.sendPendingRequests();
     return table
         .getEnvironment()
         .parallelism()
@@ -230,13 +200,12 @@ public final class Committer {
    * Without one, a commit to a table with stored checks is refused.
    */
   public void setChecker(VersionChecker newChecker, List<String> checks) {
-    checker = newChecker;
-    jobChecks = List.copyOf(checks);
+    commitChecks.setChecker(newChecker, checks);
   }
 
   /** Sets the {@link CommitResult#contentDigest} of a commit by this committer. */
   public void setContentDigest(String digest) {
-    contentDigest = digest;
+    writer.setContentDigest(digest);
   }
 
   /** Makes every commit of this committer fail that has not yet begun to store its intent. */
@@ -248,9 +217,9 @@ public final class Committer {
   public void checkVersion() {
     table.callWithHead(
         head -> {
-          List<String> checks = listChecks(head.orElse(null));
+          List<String> checks = commitChecks.listChecks(head.orElse(null));
           if (!checks.isEmpty()) {
-            checker.checkVersion(proposeVersion(), checks);
+            commitChecks.runChecks(proposeVersion(), checks);
           }
           return checks;
         });
@@ -265,46 +234,13 @@ public final class Committer {
     List<RangeRecord> ranges = recovery.recoverAllRanges();
     CommitBase base =
         table.callWithHead(head -> readBase(stateMachine.readState(), head.orElse(null)));
-    if (job.getPlan().mode().isRewrite()) {
-      checkConflicts(ranges, base, job.getPlan().baseVersion());
-    }
-    VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(
-            job, ranges, AddedManifests.inheritId(job, ranges), base, contentDigest);
-    StagingReader.getSmallRequestParallelism(job).forEach(listRequests(candidate), Runnable::run);
-    return writeProposal(candidate, base);
+    return writer.proposeVersion(ranges, base);
   }
 
   private CommitBase readBase(JobStateMachine.Observation openState, @Nullable TableHead head) {
     MountChecker.checkTable(table);
     change.checkHead(head);
     return CommitBase.read(job, openState, head);
-  }
-
-  /** A catalog table has no metadata file of the candidate, and cleanup can delete any other's. */
-  private VersionChecker.Proposal writeProposal(
-      VersionBuilder.Candidate candidate, CommitBase base) {
-    Location file =
-        table.getLayout().getProposal(job.getId(), table.getEnvironment().generateUuid());
-    table.writeFile(file, candidate.metadataEncoder().apply(file));
-    return new VersionChecker.Proposal(file, base.getVersion());
-  }
-
-  private List<String> listChecks(@Nullable TableHead head) {
-    return TableLayout.isInspection(job.getId())
-        ? List.of()
-        : Stream.concat(
-                jobChecks.stream(),
-                TableProperties.listChecks(
-                    Optional.ofNullable(head), job.getPlan().properties(), job.getPlan().mode())
-                    .stream())
-            .toList();
-  }
-
-  private void refuseChecks(VersionChecker.Proposal unused, List<String> checks) {
-    throw StagewriteException.ofInvalidInput(
-        "Commit of job '%s' refused: it has checks or table %s has stored checks, %s, which this writer cannot run. Commit it with: stagewrite job commit --table %2$s --job-id %1$s",
-        job.getId(), table.getLocation(), checks);
   }
 
   /** Commits on the base version of the plan, as {@link #commitJob(long, Consumer)} does. */
@@ -331,9 +267,9 @@ public final class Committer {
       throw StagewriteException.ofInvalidInput(
           "Job '%s' only reads its table, and cannot be committed", job.getId());
     }
-    statedManifests = null;
+    writer.discardStatedManifests();
     for (CommitBase prepared = preparedBase.getAndSet(null); ; prepared = null) {
-      if (prepared != null && !listChecks(prepared.head()).isEmpty()) {
+      if (prepared != null && !commitChecks.listChecks(prepared.head()).isEmpty()) {
         // A failed check would be repeated on a fresh head.
         continue;
       }
@@ -360,10 +296,10 @@ public final class Committer {
         List<RangeRecord> ranges = recovery.recoverAllRanges();
         candidate =
             prepared != null
-                ? writeCandidate(ranges, prepared, baseVersion, timer)
+                ? writer.writeCandidate(ranges, prepared, baseVersion, timer)
                 : table.callWithHead(
                     head ->
-                        writeCandidate(
+                        writer.writeCandidate(
                             ranges, readBase(observation, head.orElse(null)), baseVersion, timer));
       } catch (StagewriteException e) {
         // A refusal stands only if it rests on a fresh head and no other committer acted meanwhile:
@@ -411,112 +347,6 @@ public final class Committer {
           ErrorCode.JOB_ABORTED, "Job '%s' was aborted: %s", jobId, endedState.abortReason());
     }
     return result;
-  }
-
-  /** Encodes a commit of the real size and discards it. */
-  private void warmUpEncoding(CommitBase base) {
-    ManifestDescriptor manifest =
-        new ManifestEncoder(job, job.getSpec(), null).finishManifest(new HashMap<>());
-    List<RangeRecord> ranges =
-        Collections.nCopies(
-            collector.countRanges(),
-            new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of(), List.of()));
-    VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(
-            job, ranges, AddedManifests.inheritId(job, ranges), base, contentDigest);
-    int sizeBytes =
-        candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
-    LOGGER.debug(
-        "job={} would commit now with {} requests and {} bytes of metadata",
-        job.getId(),
-        listRequests(candidate).size(),
-        sizeBytes);
-    JobState.FORMAT.encodeRecord(base.openState().state().toCommitting(candidate.update()));
-  }
-
-  private List<Runnable> listRequests(VersionBuilder.Candidate candidate) {
-    List<Runnable> requests = new ArrayList<>();
-    candidate
-        .files()
-        .forEach(
-            (location, encoder) -> requests.add(() -> table.writeFile(location, encoder.get())));
-    requests.addAll(collector.getPendingRequests());
-    return requests;
-  }
-
-  /** Returns once the store has acknowledged every file that the candidate references. */
-  private VersionBuilder.Candidate writeCandidate(
-      List<RangeRecord> ranges, CommitBase base, long baseVersion, PhaseTimer timer) {
-    timer.endPhase("read");
-    checkConflicts(ranges, base, baseVersion);
-    VersionBuilder.Candidate candidate =
-        VersionBuilder.buildVersion(job, ranges, chooseManifests(ranges), base, contentDigest);
-    List<Runnable> requests = listRequests(candidate);
-    TableHead head = base.head();
-    if (head != null && !head.hasPointerRecord()) {
-      requests.add(() -> table.ensurePointerRecord(head));
-    }
-    timer.endPhase("build");
-    StagingReader.getSmallRequestParallelism(job).forEach(requests, Runnable::run);
-    timer.addField("requestCount", requests.size());
-    timer.endPhase("write");
-    List<String> checks = listChecks(head);
-    if (!checks.isEmpty()) {
-      checker.checkVersion(writeProposal(candidate, base), checks);
-      timer.endPhase("check");
-    }
-    if (head != null) {
-      TableUpgrader.prepareFirstUpdate(table, head);
-    }
-    repeatOldFileChecks(ranges, timer);
-    new StagedFileChecker(job).checkVectors(ranges);
-    if (!change.guardsProperties() && !listChecks(table.findHead().orElse(null)).equals(checks)) {
-      throw StagewriteException.of(
-          ErrorCode.OBJECT_CHANGED,
-          "The stored checks of table %s changed during the commit of job '%s'",
-          table.getLocation(),
-          job.getId());
-    }
-    return candidate;
-  }
-
-  /** The copies for a catalog are written once, so that a retry after a rival's commit is short. */
-  private AddedManifests chooseManifests(List<RangeRecord> ranges) {
-    if (change.inheritsSnapshotIds()) {
-      return AddedManifests.inheritId(job, ranges);
-    }
-    AddedManifests manifests = statedManifests;
-    if (manifests == null) {
-      StagingReader.getSmallRequestParallelism(job)
-          .forEach(collector.getPendingRequests(), Runnable::run);
-      manifests = AddedManifests.inheritId(job, ranges).writeStatedIds(job);
-      statedManifests = manifests;
-    }
-    return manifests;
-  }
-
-  /** Another engine's orphan cleaner can delete a staged file at any time before the commit. */
-  private void repeatOldFileChecks(List<RangeRecord> ranges, PhaseTimer timer) {
-    long nowMillis = table.getEnvironment().clock().millis();
-    long fileCount = collector.getTotals().fileCount();
-    if (fileCount > 0
-        && nowMillis - oldestCheckMillis
-            > Math.min(MAXIMUM_CHECK_AGE_MILLIS, fileCount * CHECK_AGE_MILLIS_PER_FILE)) {
-      StagedFileChecker fileChecker = new StagedFileChecker(job);
-      ranges.forEach(range -> range.manifests().forEach(fileChecker::addAdoptedManifest));
-      fileChecker.checkAdoptedFiles();
-      oldestCheckMillis = nowMillis;
-      timer.endPhase("recheck");
-    }
-  }
-
-  private void checkConflicts(List<RangeRecord> ranges, CommitBase base, long baseVersion) {
-    if (job.getPlan().mode() == WriteMode.UPSERT && base.getVersion() != baseVersion) {
-      // The conflict check reads the key bounds from the job's own manifests.
-      StagingReader.getSmallRequestParallelism(job)
-          .forEach(collector.getPendingRequests(), Runnable::run);
-    }
-    new ConflictChecker(job, ranges, base).checkData(baseVersion);
   }
 
   private void recordResult(

@@ -11,6 +11,7 @@ import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,13 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
         return Optional.of(
             "column '" + widenedColumn.get() + "' has a wider type, in which other rows may match");
       }
+    }
+    Optional<String> restoredColumn = Optional.ofNullable(head).flatMap(this::findRestoredColumn);
+    if (restoredColumn.isPresent()) {
+      return Optional.of(
+          "a rollback may have restored column '"
+              + restoredColumn.get()
+              + "', which the job's files lack");
     }
     BaseFiles baseFiles = BaseFiles.read(job);
     Set<Location> changedFiles =
@@ -96,6 +104,24 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
                         tableSchema.findType(id), jobSchema.findType(id).asPrimitiveType()))
         .map(jobSchema::findColumnName)
         .findFirst();
+  }
+
+  /**
+   * Returns a column that the job does not copy, although its base files can have values in it.
+   * While {@code head} descends from the base version, each column that the job lacks is newer than
+   * those files.
+   */
+  private Optional<String> findRestoredColumn(TableHead head) {
+    long baseVersion = job.getPlan().baseVersion();
+    Schema tableSchema = head.metadata().schema();
+    return tableSchema.idToName().keySet().stream()
+        .filter(id -> job.getSpec().schema().findField(id) == null)
+        .min(Comparator.naturalOrder())
+        .filter(
+            id ->
+                baseVersion > 0
+                    && (head.isRolledBack(baseVersion) || !head.isAncestryKnown(baseVersion)))
+        .map(tableSchema::findColumnName);
   }
 
   /** Every key of an upsert's result lies within the bounds of one of its staged files. */

@@ -6,6 +6,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a new version adds and removes, by its manifests.
@@ -37,6 +38,11 @@ record RowBalance(
     return deletedRowCount
         + deletes.countAddedPositions()
         - (deletes.hasOnlyVectors() ? deletes.countDroppedPositions() : 0);
+  }
+
+  /** Returns {@link #countHiddenRows} if it is exact, and otherwise null. */
+  @Nullable Long findExactHiddenRowCount() {
+    return deletes.hasOnlyVectors() ? countHiddenRows() : null;
   }
 
   /**

@@ -190,6 +190,6 @@ final class VersionBuilder {
     if (current != null && mode == WriteMode.OVERWRITE) {
       return TableChange.of(job).countReplacedRows(current, balance);
     }
-    return balance.deletes().hasOnlyVectors() ? balance.countHiddenRows() : null;
+    return balance.findExactHiddenRowCount();
   }
 }

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -73,6 +75,18 @@ final class PrefixLister {
         page = store.listPage(prefix, ObjectStore.Depth.DESCENDANTS, page.nextToken());
       }
     }
+  }
+
+  /** Returns the sorted paths of the objects below {@code prefix}, relative to it. */
+  Set<String> listNames(Location prefix) {
+    Set<String> names = new TreeSet<>();
+    store.forEachPage(
+        prefix,
+        ObjectStore.Depth.DESCENDANTS,
+        page ->
+            page.objects()
+                .forEach(object -> prefix.relativize(object.location()).ifPresent(names::add)));
+    return names;
   }
 
   private static List<ObjectInfo> selectObjectsAfter(ListPage page, Location key) {

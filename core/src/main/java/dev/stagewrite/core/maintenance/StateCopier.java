@@ -38,7 +38,7 @@ record StateCopier(
    */
   Map<Location, JobState> prepareUpdate(String pointerValue, long lastTargetVersion) {
     Set<String> existingNames =
-        TableCopier.listNames(target, target.getLayout().getExpiredStatesPrefix());
+        new PrefixLister(target).listNames(target.getLayout().getExpiredStatesPrefix());
     Map<Location, JobState> pendingCopies = new ConcurrentHashMap<>();
     BiConsumer<Location, JobState> writeCopy =
         (copy, state) -> {
@@ -92,7 +92,7 @@ record StateCopier(
 
   private void copyExpiredStatesOfLostJobs(BiConsumer<Location, JobState> writeCopy) {
     Location prefix = source.getLayout().getExpiredStatesPrefix();
-    Set<String> names = TableCopier.listNames(source, prefix);
+    Set<String> names = new PrefixLister(source).listNames(prefix);
     states
         .keySet()
         .forEach(jobId -> names.remove(source.getLayout().getExpiredState(jobId).getName()));

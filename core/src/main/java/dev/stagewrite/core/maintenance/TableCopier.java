@@ -1,7 +1,5 @@
 package dev.stagewrite.core.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
@@ -12,44 +10,25 @@ import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
-import dev.stagewrite.core.storage.Payload;
-import dev.stagewrite.core.storage.StoredObject;
-import dev.stagewrite.core.storage.WriteCondition;
-import dev.stagewrite.core.table.AvroHeader;
-import dev.stagewrite.core.table.AvroRewriter;
-import dev.stagewrite.core.table.DataFileChecksums;
-import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.SnapshotChecker;
-import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.table.Tombstone;
 import dev.stagewrite.core.table.WriterVersion;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +38,6 @@ import org.jspecify.annotations.Nullable;
  * what the target lacks. The source may itself have been moved by other means.
  */
 public final class TableCopier {
-  private static final int BUFFERED_MEBIBYTE_LIMIT =
-      (int) Math.min(512, (Runtime.getRuntime().maxMemory() >> 20) / 4);
-  private static final int READ_SIZE_BYTES = 64 << 20;
-  private static final int MANIFEST_CONCURRENCY = 8;
 
   /**
    * The result of a copy.
@@ -82,20 +57,14 @@ public final class TableCopier {
   private final Table target;
   private final Tombstone tombstone;
   private final Parallelism parallelism;
-  private final VectorCopier vectorCopier;
-  private final Map<String, ObjectInfo> manifestCopies = new ConcurrentHashMap<>();
-  private final Set<Location> intactCopies = ConcurrentHashMap.newKeySet();
-  private final Semaphore bufferedMebibytes = new Semaphore(BUFFERED_MEBIBYTE_LIMIT, true);
-  private final AtomicLong copiedFileCount = new AtomicLong();
-  private final AtomicLong copiedSizeBytes = new AtomicLong();
+  private final SnapshotCopier snapshotCopier;
 
   private TableCopier(Table source, Table target) {
     this.source = source;
     this.target = target;
     this.tombstone = Tombstone.read(target);
     this.parallelism = source.getEnvironment().parallelism();
-    this.vectorCopier =
-        new VectorCopier(source, target, this::resolveSourceFile, this::resolveTargetFile);
+    this.snapshotCopier = new SnapshotCopier(source, target, tombstone);
   }
 
   /** Copies {@code source} to {@code target}, which must be new or an unchanged earlier copy. */
@@ -151,7 +120,7 @@ public final class TableCopier {
         MetadataEditor.encodeCopy(
             head.metadata(),
             target.getLayout().root(),
-            uri -> resolveTargetFile(uri).uri(),
+            uri -> snapshotCopier.resolveTargetFile(uri).uri(),
             StoredChecks.recordFormerNames(head.metadata()));
     checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
     if (previous == null || !previous.pointerValue().equals(pointerValue)) {
@@ -174,8 +143,8 @@ public final class TableCopier {
     return new CopyReport(
         target.getLocation(),
         head.getCurrentVersion(),
-        copiedFileCount.get(),
-        copiedSizeBytes.get(),
+        snapshotCopier.getCopiedFileCount(),
+        snapshotCopier.getCopiedSizeBytes(),
         skippedJobs);
   }
 
@@ -206,10 +175,7 @@ public final class TableCopier {
     List<String> ownJobs =
         targetStates.entrySet().stream()
             .filter(job -> !TableLayout.isInspection(job.getKey()))
-            .filter(
-                job ->
-                    !job.getValue().hasEnded()
-                        || StateReconciler.findExclusion(job.getValue(), head).isPresent())
+            .filter(job -> !hasEndedIn(job.getValue(), head))
             .map(Map.Entry::getKey)
             .toList();
     if (!ownJobs.isEmpty() || (previous != null && !isAncestor(previous, head))) {
@@ -219,6 +185,10 @@ public final class TableCopier {
           source.getLocation(),
           ownJobs.isEmpty() ? "" : ": it has the unfinished or additional jobs " + ownJobs);
     }
+  }
+
+  private static boolean hasEndedIn(JobState state, TableHead head) {
+    return state.hasEnded() && StateReconciler.findExclusion(state, head).isEmpty();
   }
 
   /**
@@ -277,15 +247,18 @@ public final class TableCopier {
   /** Copies the records below {@code endNumber}. The first record reveals a lost pointer. */
   private void copyPointerRecords(long endNumber, String pointerValue) {
     long offset = tombstone.lastPointerNumber();
-    Set<String> existingNames = listNames(target, target.getLayout().getPointerRecordPrefix());
+    Set<String> existingNames =
+        new PrefixLister(target).listNames(target.getLayout().getPointerRecordPrefix());
     parallelism.forEach(
-        listNames(source, source.getLayout().getPointerRecordPrefix()).stream()
-            .filter(name -> name.matches("[0-9]{1,18}"))
-            .map(Long::parseLong)
-            .filter(
-                number ->
-                    number < endNumber && !existingNames.contains(String.valueOf(offset + number)))
-            .toList(),
+        new PrefixLister(source)
+            .listNames(source.getLayout().getPointerRecordPrefix()).stream()
+                .filter(name -> name.matches("[0-9]{1,18}"))
+                .map(Long::parseLong)
+                .filter(
+                    number ->
+                        number < endNumber
+                            && !existingNames.contains(String.valueOf(offset + number)))
+                .toList(),
         number ->
             findSourceRecord(number)
                 .ifPresent(
@@ -305,7 +278,7 @@ public final class TableCopier {
       TableHead head, Map<String, JobState> targetStates, EvidenceValidator validator) {
     deleteSupersededStates(head, targetStates);
     try {
-      head.metadata().snapshots().forEach(snapshot -> copySnapshot(head, snapshot));
+      head.metadata().snapshots().forEach(snapshot -> snapshotCopier.copySnapshot(head, snapshot));
       return head;
     } catch (StagewriteException e) {
       TableHead newHead =
@@ -319,167 +292,10 @@ public final class TableCopier {
   }
 
   /**
-   * An existing list or manifest proves nothing: the target may have lost its files, or another
-   * tool may have copied it.
-   */
-  private void copySnapshot(TableHead head, Snapshot snapshot) {
-    byte[] content =
-        source.getStore().readObject(resolveSourceFile(snapshot.manifestListLocation()));
-    List<ManifestDescriptor> manifests = SnapshotFiles.decodeManifestList(snapshot, content);
-    parallelism
-        .limitTo(MANIFEST_CONCURRENCY)
-        .forEach(
-            manifests.stream()
-                .filter(manifest -> !manifestCopies.containsKey(manifest.location().uri()))
-                .toList(),
-            manifest ->
-                manifestCopies.put(
-                    manifest.location().uri(),
-                    copyManifest(manifest, head.getSpec(snapshot, manifest.specId()))));
-    Location copy = resolveTargetFile(snapshot.manifestListLocation());
-    List<String> expectedEntries =
-        manifests.stream()
-            .map(manifest -> requireNonNull(manifestCopies.get(manifest.location().uri())))
-            .map(manifest -> manifest.sizeBytes() + " " + manifest.location())
-            .toList();
-    if (findIntactCopy(target, copy)
-        .filter(
-            list ->
-                SnapshotFiles.decodeManifestList(snapshot, list).stream()
-                    .map(manifest -> manifest.sizeBytes() + " " + manifest.location())
-                    .toList()
-                    .equals(expectedEntries))
-        .isEmpty()) {
-
-      target.writeFile(
-          copy,
-          AvroRewriter.relocateManifestList(
-              content, uri -> requireNonNull(manifestCopies.get(uri))));
-    }
-  }
-
-  /** Returns the content of a list or manifest of the target, unless it is missing or corrupt. */
-  static Optional<byte[]> findIntactCopy(Table target, Location location) {
-    return findUnlessCorrupt(
-        () -> {
-          Optional<byte[]> content =
-              target.getStore().getObject(location).map(StoredObject::content);
-          content.ifPresent(bytes -> AvroHeader.verifyChecksum(location, bytes));
-          return content;
-        });
-  }
-
-  static <T> Optional<T> findUnlessCorrupt(Supplier<Optional<T>> request) {
-    try {
-      return request.get();
-    } catch (StagewriteException e) {
-      if (e.getCode() != ErrorCode.CORRUPT_DATA) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-  }
-
-  private ObjectInfo copyManifest(ManifestDescriptor manifest, PartitionSpec spec) {
-    Location original = resolveSourceFile(manifest.location().uri());
-    byte[] content = source.getStore().readObject(original);
-    if (manifest.listsDeleteFiles()) {
-      return vectorCopier.copyManifest(manifest, content, spec);
-    }
-    DataFileChecksums checksums = DataFileChecksums.read(source.getStore(), original, content);
-    List<DataFile> files = new ArrayList<>();
-    List<@Nullable Integer> entryChecksums =
-        new ArrayList<>(
-            Collections.nCopies(
-                Math.toIntExact(manifest.countLiveFiles() + manifest.deletedFileCount()), null));
-    SnapshotFiles.forEachLiveFile(
-        manifest,
-        content,
-        spec,
-        file -> {
-          files.add(file.copyWithoutStats());
-          entryChecksums.set(Math.toIntExact(file.pos()), checksums.getCrc32c(file));
-        });
-    parallelism.forEach(files, file -> copyDataFile(file, checksums.getCrc32c(file)));
-    Location copy = resolveTargetFile(original.uri());
-    Optional<byte[]> existing =
-        findIntactCopy(target, copy)
-            .filter(
-                bytes ->
-                    AvroRewriter.listFilePaths(bytes).stream()
-                        .allMatch(uri -> resolveTargetFile(uri).uri().equals(uri)));
-    if (existing.isPresent()) {
-      return new ObjectInfo(copy, existing.get().length, "");
-    }
-    byte[] newContent =
-        AvroRewriter.relocateManifest(
-            content,
-            uri -> resolveTargetFile(uri).uri(),
-            DataFileChecksums.encodeProperty(entryChecksums));
-    target.writeFile(copy, newContent);
-    return new ObjectInfo(copy, newContent.length, "");
-  }
-
-  private void copyDataFile(DataFile file, @Nullable Integer expectedCrc32c) {
-    Location original = resolveSourceFile(file.location());
-    Location copy = resolveTargetFile(file.location());
-    if (intactCopies.contains(copy)) {
-      return;
-    }
-    long sizeBytes = file.fileSizeInBytes();
-    int mebibytes = (int) Math.min(BUFFERED_MEBIBYTE_LIMIT, (sizeBytes >> 20) + 1);
-    bufferedMebibytes.acquireUninterruptibly(mebibytes);
-    try {
-      if (!isIntactCopy(copy, sizeBytes, expectedCrc32c)) {
-        Payload payload = readDataFile(source, original, sizeBytes);
-        if (expectedCrc32c != null && payload.getCrc32c() != expectedCrc32c) {
-          throw StagewriteException.of(
-              ErrorCode.CORRUPT_DATA,
-              "%s is corrupt: it has crc32c=%08x; expected %08x",
-              original,
-              payload.getCrc32c(),
-              expectedCrc32c);
-        }
-        target.getStore().putObject(copy, payload, WriteCondition.NONE);
-        copiedFileCount.incrementAndGet();
-        copiedSizeBytes.addAndGet(sizeBytes);
-      }
-    } finally {
-      bufferedMebibytes.release(mebibytes);
-    }
-    intactCopies.add(copy);
-  }
-
-  private boolean isIntactCopy(Location copy, long sizeBytes, @Nullable Integer expectedCrc32c) {
-    return findUnlessCorrupt(
-            () ->
-                target
-                    .getStore()
-                    .headObject(copy)
-                    .filter(object -> object.sizeBytes() == sizeBytes)
-                    .filter(
-                        object ->
-                            expectedCrc32c == null
-                                || readDataFile(target, copy, sizeBytes).getCrc32c()
-                                    == expectedCrc32c))
-        .isPresent();
-  }
-
-  private static Payload readDataFile(Table table, Location location, long sizeBytes) {
-    List<ByteBuffer> buffers = new ArrayList<>();
-    for (long offset = 0; offset < sizeBytes; offset += READ_SIZE_BYTES) {
-      int length = (int) Math.min(READ_SIZE_BYTES, sizeBytes - offset);
-      buffers.add(ByteBuffer.wrap(table.getStore().readBytes(location, null, offset, length)));
-    }
-    return Payload.of(buffers);
-  }
-
-  /**
    * Copies the plan of each retained job. Removes from {@code states}, and returns, the jobs that
    * had not ended in {@code head}.
    */
   private List<String> copyPlans(TableHead head, Map<String, JobState> states) {
-
     parallelism.forEach(
         head.metadata().snapshots(),
         snapshot -> {
@@ -501,10 +317,7 @@ public final class TableCopier {
         });
     List<String> skippedJobs =
         states.entrySet().stream()
-            .filter(
-                job ->
-                    !job.getValue().hasEnded()
-                        || StateReconciler.findExclusion(job.getValue(), head).isPresent())
+            .filter(job -> !hasEndedIn(job.getValue(), head))
             .map(Map.Entry::getKey)
             .toList();
     skippedJobs.forEach(states::remove);
@@ -515,8 +328,8 @@ public final class TableCopier {
   private void copyMissingObjects(Function<TableLayout, Location> getPrefix) {
     Location sourcePrefix = getPrefix.apply(source.getLayout());
     Location targetPrefix = getPrefix.apply(target.getLayout());
-    Set<String> names = listNames(source, sourcePrefix);
-    names.removeAll(listNames(target, targetPrefix));
+    Set<String> names = new PrefixLister(source).listNames(sourcePrefix);
+    names.removeAll(new PrefixLister(target).listNames(targetPrefix));
     parallelism.forEach(
         List.copyOf(names),
         name ->
@@ -525,29 +338,5 @@ public final class TableCopier {
                 .getObject(sourcePrefix.resolve(name))
                 .ifPresent(
                     object -> target.writeFile(targetPrefix.resolve(name), object.content())));
-  }
-
-  static Set<String> listNames(Table table, Location prefix) {
-    Set<String> names = new TreeSet<>();
-    table
-        .getStore()
-        .forEachPage(
-            prefix,
-            ObjectStore.Depth.DESCENDANTS,
-            page ->
-                page.objects()
-                    .forEach(object -> prefix.relativize(object.location()).ifPresent(names::add)));
-    return names;
-  }
-
-  private Location resolveSourceFile(String uri) {
-    return source.getLayout().root().resolve(TableLayout.getRelativePath(uri));
-  }
-
-  private Location resolveTargetFile(String uri) {
-    return target
-        .getLayout()
-        .root()
-        .resolve(tombstone.renameFile(TableLayout.getRelativePath(uri)));
   }
 }

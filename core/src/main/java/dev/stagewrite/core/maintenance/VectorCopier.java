@@ -52,7 +52,7 @@ final class VectorCopier {
     Location copy = resolveTargetFile.apply(manifest.location().uri());
     // Each encoding has another sync marker, and an earlier copy may be in use.
     byte[] storedContent =
-        TableCopier.findIntactCopy(target, copy)
+        SnapshotCopier.findIntactCopy(target, copy)
             .filter(
                 existing ->
                     AvroRewriter.listFilePaths(existing)
@@ -76,7 +76,7 @@ final class VectorCopier {
     byte[] content =
         DeletionVector.relocateFile(
             original, source.getStore().readObject(original), this::relocatePath);
-    if (TableCopier.findUnlessCorrupt(() -> target.getStore().getObject(copy))
+    if (SnapshotCopier.findUnlessCorrupt(() -> target.getStore().getObject(copy))
         .filter(existing -> Arrays.equals(existing.content(), content))
         .isEmpty()) {
       target.writeFile(copy, content);

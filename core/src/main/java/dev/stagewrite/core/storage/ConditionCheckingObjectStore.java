@@ -40,7 +40,12 @@ public final class ConditionCheckingObjectStore extends InterceptingObjectStore 
   private synchronized void checkBucket(Location location) {
     for (int attempt = 1; !checkedBuckets.contains(location.getBucket()); attempt++) {
       // The probe is beside the object, so it needs no further permission and cleanup finds it.
-      Location probe = new Location(location + ".probe-" + UUID.randomUUID());
+      // Its name is hidden, so no reader takes it for data, during the check or after a failure.
+      String key = location.getKey();
+      Location probe =
+          Location.of(
+              location.getBucket(),
+              key.substring(0, key.lastIndexOf('/') + 1) + ".probe-" + UUID.randomUUID());
       Optional<String> violation = findViolation(probe);
       deleteProbe(probe);
       if (violation.isEmpty()) {

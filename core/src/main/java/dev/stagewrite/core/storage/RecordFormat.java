@@ -21,14 +21,10 @@ import org.jspecify.annotations.Nullable;
  * C covers the bytes of the value. Version 1 has no checksum.
  *
  * @param name identifies the type in messages and in the versions that a worker reports
- * @param version1Upgrade converts a value of version 1 to version 2 in place
- * @param version2Upgrade converts a value of version 2 to version 3 in place
+ * @param version1Upgrade converts a value of version 1 in place; those of version 2 need no
+ *     conversion
  */
-public record RecordFormat<T>(
-    String name,
-    Class<T> type,
-    Consumer<ObjectNode> version1Upgrade,
-    Consumer<ObjectNode> version2Upgrade) {
+public record RecordFormat<T>(String name, Class<T> type, Consumer<ObjectNode> version1Upgrade) {
   /** The version of every record that this release writes, and the highest that it reads. */
   public static final int VERSION = 3;
 
@@ -39,20 +35,12 @@ public record RecordFormat<T>(
 
   /** Returns a format whose earlier values need no conversion. */
   public static <T> RecordFormat<T> of(String name, Class<T> type) {
-    return new RecordFormat<>(name, type, value -> {}, value -> {});
+    return new RecordFormat<>(name, type, value -> {});
   }
 
   /** Returns a copy that applies {@code upgrade} to the value of a version 1 record. */
   public RecordFormat<T> withVersion1Upgrade(Consumer<ObjectNode> upgrade) {
-    return new RecordFormat<>(name, type, upgrade, version2Upgrade);
-  }
-
-  /**
-   * Returns a copy that applies {@code upgrade} to the value of a version 2 record, and to that of
-   * a version 1 record after its own upgrade.
-   */
-  public RecordFormat<T> withVersion2Upgrade(Consumer<ObjectNode> upgrade) {
-    return new RecordFormat<>(name, type, version1Upgrade, upgrade);
+    return new RecordFormat<>(name, type, upgrade);
   }
 
   /** Encodes {@code value} in its envelope. */
@@ -129,7 +117,7 @@ public record RecordFormat<T>(
     }
     return storedVersion == VERSION
         ? Json.STRICT_READER.forType(type).readValue(content, header.end(), length)
-        : decodeVersion2Value(Json.MAPPER.readTree(content, header.end(), length));
+        : Json.STRICT_READER.treeToValue(Json.MAPPER.readTree(content, header.end(), length), type);
   }
 
   private @Nullable T decodeVersion1(byte[] content, Object source) throws IOException {
@@ -142,13 +130,6 @@ public record RecordFormat<T>(
     }
     if (value instanceof ObjectNode object) {
       version1Upgrade.accept(object);
-    }
-    return decodeVersion2Value(value);
-  }
-
-  private @Nullable T decodeVersion2Value(JsonNode value) throws IOException {
-    if (value instanceof ObjectNode object) {
-      version2Upgrade.accept(object);
     }
     return Json.STRICT_READER.treeToValue(value, type);
   }

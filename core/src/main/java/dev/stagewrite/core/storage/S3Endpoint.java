@@ -1,9 +1,11 @@
 package dev.stagewrite.core.storage;
 
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.TlsContexts;
 import java.net.URI;
 import java.time.Clock;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +30,7 @@ import org.apache.hc.core5.util.Timeout;
 /** One address of a bucket, with its connections, clock offset, load and placement hint. */
 final class S3Endpoint {
   static final String REPAIRING_HEADER = "x-stagewrite-repairing";
+  static final String OVERLOADED_HEADER = "x-stagewrite-overloaded";
 
   private static final int MAXIMUM_CONNECTION_COUNT = 4096;
 
@@ -39,6 +42,7 @@ final class S3Endpoint {
   final S3Signer signer;
   final CloseableHttpClient client;
   final AtomicInteger activeRequestCount = new AtomicInteger();
+  final RequestPacer pacer = new RequestPacer(System::nanoTime, Sleeper.SYSTEM, new Random());
   private final PoolingHttpClientConnectionManager connections;
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong latencyNanos = new AtomicLong();
@@ -87,7 +91,7 @@ final class S3Endpoint {
         estimate -> Math.min(sampleNanos, estimate + (sampleNanos - estimate) / 4));
   }
 
-  /** Records a response that is no server error. */
+  /** Records a response that shows that the node works. */
   void recordAnswer() {
     answeredAtNanos = System.nanoTime();
   }

@@ -32,6 +32,7 @@ import org.apache.hc.core5.http.io.entity.EntityTemplate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Sends calls, with retries, to the endpoints that currently answer quickly. The SDK provides
@@ -56,11 +57,15 @@ final class S3Transport implements AutoCloseable {
   /** Ranks a repairing node after every equal one, however many requests those have. */
   private static final int REPAIRING_REQUEST_COUNT = 1 << 20;
 
+  /** A call that an overloaded store keeps refusing gets up to this many retry timeouts. */
+  private static final int OVERLOAD_TIMEOUT_FACTOR = 15;
+
   /** What the earlier attempts of one call have found. */
   private static final class Attempts {
     final Set<S3Endpoint> untrustedEndpoints = new HashSet<>();
     int failureCount;
     int timeoutCount;
+    int refusalCount;
   }
 
   private final S3Settings settings;
@@ -83,25 +88,69 @@ final class S3Transport implements AutoCloseable {
     List<S3Endpoint> endpoints =
         endpointsByBucket.computeIfAbsent(call.location.getBucket(), this::createEndpoints);
     Attempts attempts = new Attempts();
-    return retryPolicy.retryOn(
-        ErrorCode.STORE_UNAVAILABLE,
-        () -> {
-          S3Endpoint endpoint = chooseCheckedEndpoint(endpoints, call);
-          long startNanos = System.nanoTime();
-          try {
-            return sendAttempt(endpoint, call, reader, attempts);
-          } catch (StagewriteException e) {
-            if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-              LOGGER.warn(
-                  "S3 attempt={} endpoint={} elapsedMillis={}: {}",
-                  ++attempts.failureCount,
-                  endpoint.host,
-                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-                  e.getMessage());
-            }
-            throw e;
-          }
-        });
+    for (int roundCount = 1; ; roundCount++) {
+      int earlierRefusalCount = attempts.refusalCount;
+      try {
+        return retryPolicy.retryOn(
+            ErrorCode.STORE_UNAVAILABLE,
+            () -> sendPacedAttempt(chooseCheckedEndpoint(endpoints, call), call, reader, attempts));
+      } catch (StagewriteException e) {
+        if (e.getCode() != ErrorCode.STORE_UNAVAILABLE
+            || attempts.refusalCount == earlierRefusalCount
+            || settings.retryTimeout().isZero()
+            || roundCount == OVERLOAD_TIMEOUT_FACTOR) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Small requests, such as those of a lease, wait only once they have been refused themselves. */
+  private <T> Optional<T> sendPacedAttempt(
+      S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, Attempts attempts) {
+    int earlierRefusalCount = attempts.refusalCount;
+    boolean isPaced = isLargeTransfer(call) || earlierRefusalCount > 0;
+    if (isPaced && endpoint.pacer.isActive()) {
+      waitForPermit(endpoint, call);
+      // A refusal then costs no bandwidth.
+      call.expectsContinue = call.writtenBytes > BUFFER_BYTES;
+    }
+    long startNanos = System.nanoTime();
+    try {
+      Optional<T> result = sendAttempt(endpoint, call, reader, attempts);
+      if (isPaced) {
+        endpoint.pacer.recordAcceptance();
+      }
+      return result;
+    } catch (StagewriteException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        boolean isRepeatedRefusal =
+            attempts.refusalCount > earlierRefusalCount
+                && !endpoint.pacer.recordRefusal(startNanos);
+        LOGGER
+            .atLevel(isRepeatedRefusal ? Level.DEBUG : Level.WARN)
+            .log(
+                "S3 attempt={} endpoint={} elapsedMillis={}: {}",
+                ++attempts.failureCount,
+                endpoint.host,
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  private static void waitForPermit(S3Endpoint endpoint, S3Call call) {
+    // A waiting request counts, so that later ones prefer another replica.
+    endpoint.activeRequestCount.incrementAndGet();
+    try {
+      endpoint.pacer.waitForPermit();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StagewriteException(ErrorCode.FAILURE, call + " was interrupted", e);
+    } finally {
+      endpoint.activeRequestCount.decrementAndGet();
+    }
   }
 
   private List<S3Endpoint> createEndpoints(String bucket) {
@@ -192,11 +241,17 @@ final class S3Transport implements AutoCloseable {
     // A failure makes all requests avoid the endpoint, so a probe has the doubled timeout.
     Attempts attempts = new Attempts();
     attempts.timeoutCount = 2;
-    sendAttempt(
-        endpoint,
-        S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
-        (response, body) -> true,
-        attempts);
+    try {
+      sendAttempt(
+          endpoint,
+          S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
+          (response, body) -> true,
+          attempts);
+    } catch (StagewriteException e) {
+      if (attempts.refusalCount == 0) {
+        throw e;
+      }
+    }
   }
 
   private <T> Optional<T> sendAttempt(
@@ -234,6 +289,9 @@ final class S3Transport implements AutoCloseable {
           request,
           response -> {
             recordResponse(endpoint, call, response, System.nanoTime() - startNanos);
+            if (response.containsHeader(S3Endpoint.OVERLOADED_HEADER)) {
+              attempts.refusalCount++;
+            }
             HttpEntity entity = response.getEntity();
             InputStream body =
                 timer.monitorStream(
@@ -283,10 +341,12 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
+  private static boolean isLargeTransfer(S3Call call) {
+    return !call.method.equals("POST") && call.writtenBytes + call.readBytes > BUFFER_BYTES;
+  }
+
   private StallTimer.@Nullable Liveness findLiveness(S3Endpoint endpoint, S3Call call) {
-    boolean isLargeTransfer =
-        !call.method.equals("POST") && call.writtenBytes + call.readBytes > BUFFER_BYTES;
-    return isLargeTransfer
+    return isLargeTransfer(call)
         ? new StallTimer.Liveness(
             endpoint::getAnsweredAtNanos, () -> startProbe(endpoint, call.location))
         : null;
@@ -295,7 +355,9 @@ final class S3Transport implements AutoCloseable {
   private static void recordResponse(
       S3Endpoint endpoint, S3Call call, ClassicHttpResponse response, long latencyNanos) {
     endpoint.recordPlacement(response);
-    if (response.getCode() >= 500) {
+    // A failed replica would be replaced by a node that forwards to the same replicas.
+    boolean isRefusal = response.containsHeader(S3Endpoint.OVERLOADED_HEADER);
+    if (response.getCode() >= 500 && !isRefusal) {
       endpoint.recordFailure();
       return;
     }

@@ -231,6 +231,7 @@ class GarbageCollectorTest {
         List.of(
             "metadata/00001-" + uuid + ".metadata.json",
             "metadata/version-hint.text.probe-" + uuid,
+            "_states/job/.probe-" + uuid,
             "_states/job/state.probe-" + uuid);
     Stream.concat(kept.stream(), deleted.stream())
         .forEach(path -> fixture.table.writeFile(TestTable.LOCATION.resolve(path), new byte[1]));

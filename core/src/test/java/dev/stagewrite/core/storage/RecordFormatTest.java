@@ -59,16 +59,13 @@ class RecordFormatTest {
   }
 
   @Test
-  void appliesEachUpgradeAboveTheStoredVersionInOrder() {
-    RecordFormat<Rate> format =
-        FORMAT
-            .withVersion1Upgrade(value -> value.put("cents", 7))
-            .withVersion2Upgrade(value -> value.put("cents", value.get("cents").asLong() * 10));
+  void upgradesOnlyVersion1Records() {
+    RecordFormat<Rate> format = FORMAT.withVersion1Upgrade(value -> value.put("cents", 7));
 
     assertThat(format.decodeRecord(ReleasedFormat.encodeRecord(1, RATE), "rates/0").cents())
-        .isEqualTo(70);
-    assertThat(format.decodeRecord(ReleasedFormat.encodeRecord(2, RATE), "rates/0").cents())
-        .isEqualTo(12500);
+        .isEqualTo(7);
+    assertThat(format.decodeRecord(ReleasedFormat.encodeRecord(2, RATE), "rates/0"))
+        .isEqualTo(RATE);
     assertThat(format.decodeRecord(format.encodeRecord(RATE), "rates/0")).isEqualTo(RATE);
   }
 

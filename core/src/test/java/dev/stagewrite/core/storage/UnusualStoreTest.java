@@ -130,6 +130,16 @@ class UnusualStoreTest {
   }
 
   @Test
+  void probeThatRemainsIsHiddenFile() {
+    assertThat(createObject()).isPresent();
+    assertThat(paths)
+        .filteredOn(path -> !path.equals("/bucket/table/object"))
+        .singleElement()
+        .asString()
+        .startsWith("/bucket/table/.probe-");
+  }
+
+  @Test
   void repeatsCheckWhoseProbeWasDeleted() {
     AtomicInteger requestCount = new AtomicInteger();
     responder =

@@ -12,6 +12,11 @@ interface ChunkFiller {
    */
   int fillChunk(IntFunction<ByteBuffer> vectors) throws IOException;
 
-  /** Returns the filler of the same scan for the thread that {@code threadKey} identifies. */
-  ChunkFiller selectThreadFiller(Object threadKey);
+  /**
+   * Returns the filler of the same scan for the thread that {@code threadKey} identifies. A scan on
+   * one thread has only one.
+   */
+  default ChunkFiller selectThreadFiller(Object threadKey) {
+    return this;
+  }
 }

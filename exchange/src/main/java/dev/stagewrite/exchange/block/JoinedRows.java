@@ -239,11 +239,6 @@ public final class JoinedRows extends HeapRows {
       }
       return count;
     }
-
-    @Override
-    public ChunkFiller selectThreadFiller(Object threadKey) {
-      return this;
-    }
   }
 
   private void closeReader() {

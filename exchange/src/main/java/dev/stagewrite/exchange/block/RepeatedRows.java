@@ -153,11 +153,6 @@ public final class RepeatedRows extends HeapRows {
       nextRow += rowCount;
       return count;
     }
-
-    @Override
-    public ChunkFiller selectThreadFiller(Object threadKey) {
-      return this;
-    }
   }
 
   @Override

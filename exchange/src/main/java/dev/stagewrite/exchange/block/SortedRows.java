@@ -171,11 +171,6 @@ public final class SortedRows implements AutoCloseable {
       }
       return rowCount;
     }
-
-    @Override
-    public ChunkFiller selectThreadFiller(Object threadKey) {
-      return this;
-    }
   }
 
   @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A window on the content of a file, which grows until it holds a whole record. */
 public final class RecordBuffer implements AutoCloseable {
   /** Bounds the heap of a reader, and the memory of DuckDB's. */
-  private static final int MAXIMUM_RECORD_BYTES = 32 << 20;
+  public static final int MAXIMUM_RECORD_BYTES = 32 << 20;
 
   /** Fits the CPU's second-level cache. */
   private static final int INITIAL_BYTES = 128 << 10;

@@ -21,12 +21,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Divides the SPLIT and PARTITIONED exchange sources of one stage into batches of even size. */
 final class ExchangeDivider {
   /** Uneven sizes can yield up to this many times the batch count that was aimed at. */
   static final int MAXIMUM_COUNT_FACTOR = 4;
+
+  /** An item of this many times the target size is an interval of its own, which can be split. */
+  static final double SKEW_FACTOR = 1.5;
 
   /**
    * Up to this many rounds, the writers of table partitions run largest first, so that the slots
@@ -91,15 +93,10 @@ final class ExchangeDivider {
   }
 
   private void dividePartitions(List<ExchangeSource> sources) {
-    int partCount =
-        sources.stream().map(sizes).mapToInt(size -> size.partitionBytes().length).max().orElse(0);
-    long[] partBytes = new long[partCount];
-    for (ExchangeSource source : sources) {
-      long[] partitionBytes = sizes.apply(source).partitionBytes();
-      Arrays.setAll(
-          partBytes, part -> partBytes[part] + sumParts(partitionBytes, part, part + 1, partCount));
-    }
-    long totalBytes = Arrays.stream(partBytes).sum();
+    PartDivider parts =
+        new PartDivider(sources.stream().map(sizes).map(ExchangeSizes::partitionBytes).toList());
+    int partCount = parts.getPartCount();
+    long totalBytes = parts.sumSizeBytes();
     long readCount = sources.stream().map(sizes).mapToLong(ExchangeSizes::readCount).sum();
     int batchCount =
         sizer.chooseBatchCount(
@@ -114,7 +111,8 @@ final class ExchangeDivider {
     for (double growth : List.of(1.0, 1.1, 1.25)) {
       batches.subList(start, batches.size()).clear();
       double batchBytes = growth * (double) Math.max(1, totalBytes) / targetCount;
-      addPartitionBatches(sources, divideEvenly(partBytes, batchBytes), partCount, batchBytes);
+      addPartitionBatches(
+          sources, parts.divideParts(0, partCount, batchBytes), partCount, batchBytes);
       if (countRounds(batches.size() - start) <= countRounds(targetCount)) {
         break;
       }
@@ -126,7 +124,7 @@ final class ExchangeDivider {
           sizer.chooseTailFactor(
               totalBytes, batches.size() - start, readCount, stage.sink() instanceof TableSink);
       if (tailFactor > 1) {
-        splitLastRound(sources, partBytes, tailFactor);
+        splitLastRound(sources, parts, tailFactor);
       }
     } else if (OutputFileSizer.writesTablePartitions(stage)
         && countRounds(batches.size() - start) <= MAXIMUM_SORTED_ROUND_COUNT) {
@@ -136,7 +134,7 @@ final class ExchangeDivider {
     }
   }
 
-  private void splitLastRound(List<ExchangeSource> sources, long[] partBytes, int factor) {
+  private void splitLastRound(List<ExchangeSource> sources, PartDivider parts, int factor) {
     List<BatchDescription> lastRound =
         batches.subList(batches.size() - Math.max(1, sizer.settings().slotCount()), batches.size());
     List<BatchDescription> originals = List.copyOf(lastRound);
@@ -150,12 +148,11 @@ final class ExchangeDivider {
         continue;
       }
       double batchBytes = (double) Math.max(1, batch.sumSizeBytes());
-      List<Interval> parts =
-          divideEvenly(Arrays.copyOfRange(partBytes, first, range.endPart()), batchBytes / factor)
-              .stream()
-              .map(part -> new Interval(first + part.first(), first + part.end(), part.sizeBytes()))
-              .toList();
-      addPartitionBatches(sources, parts, partBytes.length, batchBytes);
+      addPartitionBatches(
+          sources,
+          parts.divideParts(first, range.endPart(), batchBytes / factor),
+          parts.getPartCount(),
+          batchBytes);
     }
   }
 
@@ -176,7 +173,7 @@ final class ExchangeDivider {
                 parts.first(),
                 parts.end(),
                 partCount,
-                sumParts(
+                PartDivider.sumParts(
                     sizes.apply(source).partitionBytes(), parts.first(), parts.end(), partCount)));
       }
       ExchangeSource largest =
@@ -243,14 +240,6 @@ final class ExchangeDivider {
     }
   }
 
-  private static long sumParts(long[] partitionBytes, int firstPart, int endPart, int partCount) {
-    return LongStream.range(firstPart, endPart)
-            .map(part -> partitionBytes[(int) (part * partitionBytes.length / partCount)])
-            .sum()
-        * partitionBytes.length
-        / partCount;
-  }
-
   static int countParts(Interval interval, long sizeBytes, double batchBytes) {
     return interval.end() - interval.first() > 1
         ? 1
@@ -273,7 +262,7 @@ final class ExchangeDivider {
       remainingBytes -= itemBytes[end - 1];
       boolean isForced =
           end == itemBytes.length
-              || Math.max(itemBytes[end - 1], itemBytes[end]) >= 1.5 * targetBytes;
+              || Math.max(itemBytes[end - 1], itemBytes[end]) >= SKEW_FACTOR * targetBytes;
       if (isForced
           || (sizeBytes > 0
               && remainingBytes > 0

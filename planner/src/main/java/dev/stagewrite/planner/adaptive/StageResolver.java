@@ -9,6 +9,8 @@ import dev.stagewrite.core.job.Stage;
 import dev.stagewrite.core.job.StageRecord;
 import dev.stagewrite.exchange.ExchangeOutputs;
 import dev.stagewrite.exchange.ExchangeSizes;
+import dev.stagewrite.exchange.IndexAccess;
+import dev.stagewrite.exchange.IndexGroupId;
 import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.HotKeyRole;
@@ -53,7 +55,7 @@ public final class StageResolver {
   public StageResolver(Job job, IntSupplier countSlots) {
     this.job = job;
     this.stages = new JobStages(job);
-    this.outputs = new ExchangeOutputs(stages);
+    this.outputs = new ExchangeOutputs(stages, IndexAccess.READ_WRITE);
     this.corrections = new CorrectionResolver(stages, outputs);
     this.countSlots = countSlots;
   }
@@ -85,7 +87,6 @@ public final class StageResolver {
       }
     }
     stepWrites.values().forEach(write -> requireNonNull(write.get()));
-    outputs.awaitWrites();
     return resolved;
   }
 
@@ -115,6 +116,16 @@ public final class StageResolver {
     int batchCount = job.findBatchCount(stageIndex).orElseGet(() -> createRecord(stageIndex));
     outputs.awaitWrites();
     return batchCount;
+  }
+
+  /** Returns once the store has the exchange indexes of a stage's complete dependencies. */
+  public void storeSourceIndexes(int stageIndex) {
+    job.getPlan().stages().get(stageIndex).dependencies().forEach(outputs::storeIndex);
+  }
+
+  /** As {@link ExchangeOutputs#rebuildIndexGroup}. */
+  public void rebuildIndexGroup(IndexGroupId id) {
+    outputs.rebuildIndexGroup(id);
   }
 
   private int createRecord(int stageIndex) {

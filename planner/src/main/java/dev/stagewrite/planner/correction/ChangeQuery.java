@@ -12,6 +12,7 @@ import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundPlan;
 import dev.stagewrite.sql.analysis.SelectStatement;
+import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.sql.statement.RowChange.Clause;
 import dev.stagewrite.sql.statement.RowChange.Match;
@@ -121,9 +122,9 @@ public final class ChangeQuery {
             engine,
             text,
             schemas,
-            unused -> {
+            context -> {
               validateText();
-              return formatSelect(baseColumns);
+              return formatSelect(context, baseColumns);
             }));
   }
 
@@ -138,14 +139,15 @@ public final class ChangeQuery {
     }
   }
 
-  private String formatSelect(List<Column> baseColumns) {
+  private String formatSelect(AnalysisContext context, List<Column> baseColumns) {
     String withClause =
         removeSuffix(
             SyntaxPrinter.formatQuery(engine, createSelect(null).withCtes(statement.ctes())));
     List<Column> sourceColumns =
         source == null || statement.kind() != RowChange.Kind.MERGE
             ? List.of()
-            : engine.describeQuery(withClause + "SELECT * FROM " + formatSource());
+            : RewritePipeline.describeQuery(
+                context.withSql(withClause + "SELECT * FROM " + formatSource()));
     ClauseValues values = createValues(sourceColumns);
     Map<Match, UnaryOperator<List<String>>> qualifiers =
         createQualifiers(withClause, baseColumns, sourceColumns);

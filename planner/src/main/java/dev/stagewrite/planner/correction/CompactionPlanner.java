@@ -49,18 +49,20 @@ record CompactionPlanner(
             request, head, selection.input().withFiles(BaseFile.toInputFiles(dividedFiles)));
     JobBuilder builder = new JobBuilder(query);
     builder.putInput(selection.input());
+    List<List<BaseFile>> copiedGroups = groups.stream().filter(isDivided.negate()).toList();
     StagePlan rewriteStage =
-        FileStages.createRewriteStage(Optional.of(head), query.definition(), selection);
+        FileStages.createRewriteStage(
+            Optional.of(head),
+            query.definition(),
+            selection.input(),
+            copiedGroups.stream().mapToLong(BaseFile::sumSizeBytes).sum());
     builder.addStage(
         // A file of an earlier partition spec can hold several of today's partitions.
         sortFieldIds.isEmpty() && head.metadata().specs().size() == 1
             ? rewriteStage.withSink(new TableSink(TableSink.Arrangement.COPIED_FILES, 0))
             : rewriteStage,
         StageDefinition.ofFixed(
-            CompactionSelector.divideGroups(
-                groups.stream().filter(isDivided.negate()).toList(), builder.getSizing()),
-            List.of(),
-            true));
+            CompactionSelector.divideGroups(copiedGroups, builder.getSizing()), List.of(), true));
     builder.addStage(
         FileStages.createRemovalStage(false),
         StageDefinition.ofFixed(

@@ -50,10 +50,11 @@ final class FileStages {
   /**
    * Returns the stage that copies the rows of its files which no delete removes, with the schema
    * and the sort order of {@code definition}.
+   *
+   * @param sizeBytes the size of the files that the stage may copy
    */
   static StagePlan createRewriteStage(
-      Optional<TableHead> head, TableDefinition definition, BaseVersion.Selection selection) {
-    PinnedInput base = selection.input();
+      Optional<TableHead> head, TableDefinition definition, PinnedInput base, long sizeBytes) {
     Schema schema = definition.parseSpec().schema();
     Set<String> textNames = new TreeSet<>();
     StringJoiner items = new StringJoiner(", ");
@@ -72,7 +73,6 @@ final class FileStages {
                     name));
       }
     }
-    long sizeBytes = BaseFile.sumSizeBytes(selection.files());
     Set<String> columns = new TreeSet<>(base.listColumnNames());
     columns.remove(ChangeColumns.FILE_ID);
     if (!RowLineage.isInInput(base)) {

@@ -153,7 +153,7 @@ public final class RowChangePlanner {
     if (!writesVectors) {
       steps.add(Step.REWRITE_FILES);
       addStage(
-          FileStages.createRewriteStage(head, query.definition(), selection),
+          FileStages.createRewriteStage(head, query.definition(), selection.input(), baseSizeBytes),
           positionStage,
           selection);
     }

@@ -60,10 +60,6 @@ public final class ColumnTypes {
     }
   }
 
-  void addType(String column, SqlType type) {
-    types.put(column, type);
-  }
-
   void copyType(String newColumn, String column) {
     types.put(newColumn, getType(column));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.input.FieldMapping;
@@ -12,6 +13,9 @@ import dev.stagewrite.input.InputDelete;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.TextFormat;
+import dev.stagewrite.input.text.TextFile;
+import dev.stagewrite.input.text.TextOptions;
+import dev.stagewrite.input.text.csv.CsvRowReader;
 import dev.stagewrite.planner.source.Compaction;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,6 +39,9 @@ import java.util.stream.Stream;
  */
 public record FileChanges(
     long sizeBytes, PinnedInput added, PinnedInput removed, boolean isIdentical) {
+  /** The CSV heads that are read at once, each with a few megabytes of heap. */
+  private static final int CONCURRENT_HEAD_COUNT = 16;
+
   /**
    * Compares two states of an input.
    *
@@ -41,7 +49,10 @@ public record FileChanges(
    * @throws FullRunException if equal files would give other rows
    */
   public static FileChanges of(
-      PinnedInput previous, PinnedInput current, List<Compaction> compactions) {
+      Environment environment,
+      PinnedInput previous,
+      PinnedInput current,
+      List<Compaction> compactions) {
     if (!describeSchema(previous).equals(describeSchema(current))) {
       throw new FullRunException(
           "The columns of input '" + current.name() + "' or their types have changed");
@@ -67,7 +78,7 @@ public record FileChanges(
     counts.forEach(
         (file, count) ->
             (count > 0 ? added : removed).addAll(Collections.nCopies(Math.abs(count), file)));
-    checkDialects(previous, current, counts);
+    checkDialects(environment, previous, current, counts);
     return new FileChanges(
         current.sumSizeBytes(),
         deriveInput(current, "added", added, states),
@@ -138,24 +149,49 @@ public record FileChanges(
     return schema;
   }
 
+  /** Only sampled files have a stated dialect, and a new file moves the sample of a large input. */
   private static void checkDialects(
-      PinnedInput previous, PinnedInput current, Map<InputFile, Integer> counts) {
+      Environment environment,
+      PinnedInput previous,
+      PinnedInput current,
+      Map<InputFile, Integer> counts) {
     TextFormat oldFormat = previous.textFormat();
     TextFormat format = current.textFormat();
     if (oldFormat == null || format == null) {
       return;
     }
-    current
-        .files()
-        .forEach(
-            file -> {
-              String uri = file.location().uri();
-              if (counts.getOrDefault(removeOffsets(file), 0) == 0
-                  && !Objects.equals(oldFormat.dialects().get(uri), format.dialects().get(uri))) {
-                throw new FullRunException(
-                    "The unchanged file " + uri + " is now read with other value formats");
-              }
-            });
+    TextOptions options = new TextOptions(format.kind(), current.name(), format.options());
+    Predicate<InputFile> hasSameDialect =
+        file -> {
+          try {
+            return CsvRowReader.hasSameDialect(
+                new TextFile(environment.store(), file, options), oldFormat, format);
+          } catch (StagewriteException e) {
+            // The full run reports a failure if it needs this file's head.
+            return false;
+          }
+        };
+    List<InputFile> files =
+        current.files().stream()
+            .filter(file -> counts.getOrDefault(removeOffsets(file), 0) == 0)
+            .filter(
+                file -> {
+                  String uri = file.location().uri();
+                  return !Objects.equals(oldFormat.dialects().get(uri), format.dialects().get(uri));
+                })
+            .toList();
+    int index =
+        environment
+            .parallelism()
+            .limitTo(CONCURRENT_HEAD_COUNT)
+            .map(files, hasSameDialect::test)
+            .indexOf(false);
+    if (index >= 0) {
+      throw new FullRunException(
+          "The unchanged file "
+              + files.get(index).location().uri()
+              + " is now read with other value formats");
+    }
   }
 
   private static PinnedInput deriveInput(

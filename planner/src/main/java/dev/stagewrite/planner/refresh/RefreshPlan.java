@@ -21,4 +21,9 @@ public record RefreshPlan(
     Relation addedRows,
     Map<String, DerivedScan> derivedScans,
     @Nullable RangeFilter baseFilter,
-    double costFraction) {}
+    double costFraction) {
+  /**
+   * The estimate omits the further stages of a refresh, and rows that its bounds fail to exclude.
+   */
+  public static final double MAXIMUM_COST_FRACTION = 0.5;
+}

@@ -74,6 +74,43 @@ class ExchangeDividerTest {
   }
 
   @Test
+  void batchesOfAJoinHaveWholePartitionsOfBothSides() {
+    StagePlan stage =
+        new StagePlan(
+            "",
+            "",
+            SOURCES.subList(0, 2),
+            new TableSink(),
+            0,
+            0,
+            Reproducibility.NONE,
+            false,
+            StageHints.NONE);
+    List<long[]> partitionBytes =
+        List.of(
+            LongStream.range(0, 128).map(index -> index < 120 ? 300_000 : 100_000).toArray(),
+            LongStream.generate(() -> 700_000).limit(32).toArray());
+
+    List<BatchDescription> batches =
+        ExchangeDivider.divideSources(
+            new ExchangeSizer(new SizingSettings(8, null, 0)),
+            stage,
+            0,
+            source ->
+                new ExchangeSizes(
+                    new long[1],
+                    partitionBytes.get(source.producerStage()),
+                    0,
+                    0,
+                    range -> new long[1]));
+
+    assertThat(batches)
+        .hasSize(8)
+        .flatMap(batch -> batch.ranges().values())
+        .allMatch(range -> range.isAlignedWith(32));
+  }
+
+  @Test
   void stageOfTwoRoundsEndsWithSmallBatches() {
     StagePlan stage =
         new StagePlan(

@@ -95,10 +95,6 @@ final class InspectedVersion {
     return resultFilter.test(file);
   }
 
-  int getRowLimit() {
-    return inspection.rowLimit();
-  }
-
   /** Returns the time zone and the clock of the job's query, if there is one. */
   Session getSession() {
     return job != null && job.getPlan().producer().has("sql")

@@ -16,7 +16,9 @@ import dev.stagewrite.planner.PlanningEngineCache;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputResolver;
 import dev.stagewrite.planner.statement.StatementBinder;
+import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.SelectStatement;
+import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.Placeholders;
 import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.sql.statement.Statement;
@@ -26,6 +28,7 @@ import dev.stagewrite.sql.syntax.SqlParser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -65,17 +68,20 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
         types);
   }
 
-  /** The planning engine is running already. The rewrites of a query change none of its types. */
   private List<Column> describeColumns(QueryRequest query) {
     return DeepQueries.runTask(
         query.sql(),
         () ->
             engines.useEngine(
                 createSession(query.timeZone()),
-                query.inputs().keySet(),
+                List.of(),
                 engine -> {
                   checkAccess(() -> SqlParser.parseQuery(engine, query.sql()));
-                  return engine.describeQuery(Sql.formatSubquery(createInputs(engine, query)));
+                  return AnalysisContext.useEmptyTables(
+                      engine,
+                      query.sql(),
+                      readInputColumns(engine, query),
+                      RewritePipeline::describeQuery);
                 }));
   }
 
@@ -173,18 +179,24 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
   }
 
   private String createInputs(Engine engine, QueryRequest resolved) {
-    InputResolver inputs = new InputResolver(environment, engine);
-    resolved
-        .inputs()
-        .forEach(
-            (name, locations) ->
-                createTable(
-                    engine,
-                    name,
-                    inputs
-                        .openInput(name, locations, resolved.inputVersions().get(name))
-                        .getColumns()));
+    readInputColumns(engine, resolved)
+        .forEach((name, columns) -> createTable(engine, name, columns));
     return resolved.sql();
+  }
+
+  private Map<String, List<Column>> readInputColumns(Engine engine, QueryRequest resolved) {
+    InputResolver inputs = new InputResolver(environment, engine);
+    return resolved.inputs().entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey,
+                input ->
+                    inputs
+                        .openInput(
+                            input.getKey(),
+                            input.getValue(),
+                            resolved.inputVersions().get(input.getKey()))
+                        .getColumns()));
   }
 
   private static void createTable(Engine engine, String name, List<Column> columns) {

@@ -18,7 +18,7 @@ import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 
 /**
- * An engine, and helpers that encode a query and read the files back with DuckDB's Parquet reader.
+ * An engine, and methods that encode a query and read the files back with DuckDB's Parquet reader.
  */
 final class OutputFixture implements AutoCloseable {
   final Engine engine = new Engine(ScratchDirectory.getDefaultRoot(), 1);

@@ -140,6 +140,22 @@ class JsonInputTest extends TextTestBase {
   }
 
   @Test
+  void readsAStringAboveTheDefaultLimitOfTheParser() {
+    String text = "x".repeat(20_100_000);
+    List<String> rows = fixture.readRows(pinLines("{'note':'" + text + "'}", "error-column=error"));
+    assertThat(rows.stream().map(row -> row.equals(text + "|NULL"))).containsExactly(true);
+  }
+
+  @Test
+  void stopsSamplingAtTheLimitOfColumns() {
+    String lines =
+        IntStream.rangeClosed(0, 2000)
+            .mapToObj(index -> "{'k" + index + "':1}\n")
+            .collect(Collectors.joining());
+    assertInvalid(() -> pinLines(lines + "malformed"), "expected 1 to 2000 keys");
+  }
+
+  @Test
   void readsEveryLineOnceHoweverTheFileIsCut() {
     List<String> ids = IntStream.range(0, 20).mapToObj(String::valueOf).toList();
     PinnedInput input =

@@ -173,6 +173,9 @@ class RewritePipelineTest {
         "SELECT key, date_diff('hour', max(z), max(march)), date_trunc('hour', max(march)), max(fee)::DECIMAL(9, 2) FROM t GROUP BY ALL",
         "SELECT key FROM t GROUP BY key HAVING date_diff('hour', min(z), max(march)) > 0 ORDER BY date_trunc('hour', max(march))",
         "SELECT id FROM t QUALIFY date_diff('hour', lag(z) OVER (ORDER BY id), march) > 0",
+        "SELECT max(d), count(*), count(id) FROM t",
+        "SELECT key, min(d), count(*), count(id) FROM t WHERE id >= ALL (FROM range(2)) GROUP BY key",
+        "SELECT max(length(key)), count(*), count(key) FROM t WHERE id IN (FROM range(3))",
         "SELECT date_trunc('hour', COLUMNS('^(march|d)$')) FROM t"
       })
   void keepsCorrectRows(String sql) {

@@ -12,6 +12,7 @@ import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Between;
+import dev.stagewrite.sql.syntax.SqlExpression.Collate;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
 import dev.stagewrite.sql.syntax.SqlExpression.Literal;
@@ -181,7 +182,31 @@ public final class CorrelatedValueGuard {
             bound ->
                 bound.alias().equals(marker)
                     && bound.isCall("encode")
-                    && hasDistinctEqualValues(removeCasts(bound.getOperand(0)).type()));
+                    && (hasCollatedAlias()
+                        || hasDistinctEqualValues(removeCasts(bound.getOperand(0)).type())));
+  }
+
+  /** If a subquery reads such an alias, DuckDB correlates the column itself under the collation. */
+  private boolean hasCollatedAlias() {
+    return select.items().stream()
+        .filter(item -> !item.alias().isEmpty() && !item.expression().hasNode(Subquery.class))
+        .flatMap(item -> item.expression().findNodes(Collate.class).stream())
+        .anyMatch(
+            collate ->
+                collate.operand() instanceof ColumnReference column
+                    && column.path().stream().anyMatch(columnName::equalsIgnoreCase));
+  }
+
+  /** Returns whether a comparison may ignore the collation under which the column is correlated. */
+  private boolean mayCompareBytes() {
+    return hasCollatedAlias()
+        || context
+            .getPlan()
+            .hasExpression(
+                bound ->
+                    bound.isCast()
+                        && !bound.type().isText()
+                        && !bound.getOperand(0).type().collation().isEmpty());
   }
 
   private static BoundExpression removeCasts(BoundExpression expression) {
@@ -251,17 +276,19 @@ public final class CorrelatedValueGuard {
   }
 
   /**
-   * Omits sort keys and the operands of comparisons, whose results are the same for equal values.
+   * Omits sort keys and the operands of those comparisons whose results are the same for equal
+   * values.
    */
   private List<ColumnReference> listReferences() {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     names.add(columnName);
     Predicate<ColumnReference> readsColumn =
         column -> names.contains(column.path().get(isQualified(column) ? 1 : 0));
+    boolean omitsComparisons = !mayCompareBytes();
     // A subquery can read the column through the alias of an earlier select item.
     for (Item item : select.items()) {
       if (!item.expression().hasNode(Subquery.class)
-          && listUncomparedColumns(item.expression()).anyMatch(readsColumn)) {
+          && streamColumns(item.expression(), omitsComparisons).anyMatch(readsColumn)) {
         names.add(item.alias());
       }
     }
@@ -270,7 +297,7 @@ public final class CorrelatedValueGuard {
             query.findNodes(Query.class).stream().flatMap(inner -> inner.listSortKeys().stream()));
     return query.findOwnNodes(SqlNode.class).stream()
         .flatMap(this::streamCorrelatedParts)
-        .flatMap(CorrelatedValueGuard::listUncomparedColumns)
+        .flatMap(part -> streamColumns(part, omitsComparisons))
         .filter(column -> !sortKeys.contains(column) && readsColumn.test(column))
         .toList();
   }
@@ -290,13 +317,14 @@ public final class CorrelatedValueGuard {
     return column.path().size() > 1 && column.path().get(0).equalsIgnoreCase(table.getName());
   }
 
-  private static Stream<ColumnReference> listUncomparedColumns(SqlNode node) {
-    boolean isComparison = node instanceof Comparison || node instanceof Between;
+  private static Stream<ColumnReference> streamColumns(SqlNode node, boolean omitsComparisons) {
+    boolean omitsOperands =
+        omitsComparisons && (node instanceof Comparison || node instanceof Between);
     return node instanceof ColumnReference column
         ? Stream.of(column)
         : node.listChildren().stream()
-            .filter(child -> !(isComparison && child instanceof ColumnReference))
-            .flatMap(CorrelatedValueGuard::listUncomparedColumns);
+            .filter(child -> !(omitsOperands && child instanceof ColumnReference))
+            .flatMap(child -> streamColumns(child, omitsComparisons));
   }
 
   private StagewriteException createRefusal() {

@@ -11,6 +11,7 @@ import dev.stagewrite.sql.analysis.BoundType;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.syntax.ComparisonType;
 import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.Subquery;
 import dev.stagewrite.sql.syntax.TableSource.JoinedTables;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,9 +44,11 @@ public final class RareTypeRefusals {
         plan,
         RareTypeRefusals::omitsQuotes,
         "DuckDB omits the quotes of a UNION or VARIANT in the text of an unnamed struct. Name the fields");
-    plan.getOperators().stream()
-        .filter(RareTypeRefusals::isQuantifiedExtreme)
-        .forEach(aggregate -> checkQuantifiedExtreme(plan, aggregate));
+    if (context.hasNode(Subquery.class, RareTypeRefusals::isQuantifiedInequality)) {
+      plan.getOperators().stream()
+          .filter(RareTypeRefusals::isQuantifiedExtreme)
+          .forEach(aggregate -> checkQuantifiedExtreme(plan, aggregate));
+    }
     checkIntervalConstants(context);
   }
 
@@ -97,14 +100,23 @@ public final class RareTypeRefusals {
             .anyMatch(field -> field.type().hasId("UNION", "VARIANT"));
   }
 
-  /** DuckDB plans an inequality with ANY or ALL as the subquery's extreme and two counts. */
+  private static boolean isQuantifiedInequality(Subquery subquery) {
+    return subquery.kind() == Subquery.Kind.ANY
+        && subquery.comparison() != ComparisonType.COMPARE_EQUAL;
+  }
+
+  /**
+   * DuckDB plans an inequality with ANY or ALL as the extreme and the counts of one column. A
+   * correlation appends further counts.
+   */
   private static boolean isQuantifiedExtreme(BoundOperator operator) {
     List<BoundExpression> calls = operator.expressions();
-    return calls.size() == 3
+    return calls.size() >= 3
         && calls.get(0).isCall("(arg_)?(min|max)")
         && calls.get(1).isCall("count_star")
         && calls.get(2).isCall("count")
-        && calls.stream().noneMatch(call -> call.span().isKnown());
+        && calls.get(0).findNodes(BoundExpression.class).stream()
+            .anyMatch(node -> node.form().equals(calls.get(2).getOperand(0).form()));
   }
 
   private static void checkQuantifiedExtreme(BoundPlan plan, BoundOperator aggregate) {

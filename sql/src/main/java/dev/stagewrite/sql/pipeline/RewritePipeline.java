@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
+import dev.stagewrite.engine.Sql;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundQuery;
 import dev.stagewrite.sql.analysis.SelectStatement;
@@ -38,10 +39,15 @@ import dev.stagewrite.sql.guard.TruncatingCasts;
 import dev.stagewrite.sql.guard.TypedGuards;
 import dev.stagewrite.sql.order.DistinctOnFilters;
 import dev.stagewrite.sql.order.OrderRefusals;
+import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.rewrite.RewriteRule;
+import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
+import dev.stagewrite.sql.syntax.SyntaxPrinter;
+import dev.stagewrite.sql.syntax.TableSource.Show;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Applies the rewrite rules to the SQL of a job, check, condition, local query or rerun. */
 public final class RewritePipeline {
@@ -60,6 +66,7 @@ public final class RewritePipeline {
       List.of(
           // The parser's defects are visible only in the text that the user wrote.
           ofCheck("parser_refusals", ParserRefusals::checkText),
+          new RewriteRule("described_queries", RewritePipeline::rewriteDescribedQueries),
           // DuckDB can bind a chained call to another column, of any type.
           new RewriteRule("chained_calls", ChainedCalls::rewriteQuery, (before, after) -> true),
           LONG_IN_LISTS,
@@ -112,6 +119,37 @@ public final class RewritePipeline {
 
   public static AnalysisContext rewriteQuery(AnalysisContext context) {
     return RewriteRule.applyRules(RULES, context);
+  }
+
+  /** Returns the result columns of a query, to which a rule may have added decimal places. */
+  public static List<Column> describeQuery(AnalysisContext context) {
+    return context.getEngine().describeQuery(Sql.formatSubquery(rewriteQuery(context).getSql()));
+  }
+
+  /** The plan of DESCRIBE lacks its query, so no rule that changes a type would see that query. */
+  private static AnalysisContext rewriteDescribedQueries(AnalysisContext context) {
+    return new QueryEditor(context)
+        .rewriteMatches(
+            Show.class,
+            show -> findRetypedQuery(context, show).isPresent(),
+            show ->
+                new Show(
+                    show.kind(),
+                    show.path(),
+                    findRetypedQuery(context, show).orElse(show.query())));
+  }
+
+  /** Returns the rewritten query that {@code show} describes, if its column types differ. */
+  private static Optional<Query> findRetypedQuery(AnalysisContext context, Show show) {
+    return Optional.ofNullable(show.query())
+        .filter(query -> show.kind() == Show.Kind.DESCRIBE)
+        .map(query -> context.withSql(SyntaxPrinter.formatQuery(context.getEngine(), query)))
+        .filter(described -> !described.getColumns().isEmpty())
+        .flatMap(
+            described ->
+                Optional.of(rewriteQuery(described))
+                    .filter(result -> !result.getColumns().equals(described.getColumns())))
+        .map(AnalysisContext::getQuery);
   }
 
   /** Rewrites and binds {@code statement} over empty tables, which stay in {@code engine}. */

@@ -67,11 +67,6 @@ public final class TableReferences {
     }
   }
 
-  /** Returns the tables that no CTE defines. */
-  public List<NamedTable> listTables() {
-    return List.copyOf(externalTables);
-  }
-
   /**
    * Returns the text in which each table that satisfies {@code filter} is replaced by the name or
    * subquery that {@code resolver} returns, if any. The table's name remains as its alias.

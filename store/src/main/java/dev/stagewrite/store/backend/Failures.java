@@ -1,5 +1,6 @@
 package dev.stagewrite.store.backend;
 
+import java.util.Collection;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
@@ -8,6 +9,7 @@ public final class Failures {
   private static final int INVALID_MESSAGE = 400;
   private static final int NOT_FOUND = 404;
   private static final int LOST = 410;
+  private static final int TOO_MANY_REQUESTS = 429;
   private static final int NOT_IMPLEMENTED = 501;
   private static final int UNAVAILABLE = 503;
   private static final int DISK_FULL = 507;
@@ -17,6 +19,23 @@ public final class Failures {
   /** A failure that the client should retry. A write may or may not have been applied. */
   public static StoreException createUnavailable(String message) {
     return new StoreException(UNAVAILABLE, "ServiceUnavailable", message);
+  }
+
+  /** The refusal of a working node that is at a limit. The client should send less. */
+  public static StoreException createOverloaded(String message) {
+    return new StoreException(UNAVAILABLE, "SlowDown", message, true);
+  }
+
+  public static boolean isOverloaded(Throwable failure) {
+    return convertFailure(failure).isOverload();
+  }
+
+  /** Returns a 503 failure, which is a refusal for overload if one of {@code causes} is. */
+  public static StoreException combineFailures(
+      String message, Collection<? extends Throwable> causes) {
+    return causes.stream().anyMatch(Failures::isOverloaded)
+        ? createOverloaded(message)
+        : createUnavailable(message);
   }
 
   /** The answer to a peer's request that cannot be decoded. */
@@ -56,9 +75,15 @@ public final class Failures {
     return failure instanceof StoreException known ? known : createUnavailable(failure.toString());
   }
 
+  /** Returns the status that {@link #parseResponse} converts back. */
+  public static int getPeerStatus(StoreException failure) {
+    return failure.isOverload() ? TOO_MANY_REQUESTS : failure.getStatus();
+  }
+
   public static StoreException parseResponse(int status, String message) {
     return switch (status) {
       case DISK_FULL -> createDiskFull(message);
+      case TOO_MANY_REQUESTS -> createOverloaded(message);
       case LOST -> createLost(message);
       case NOT_FOUND -> new StoreException(NOT_IMPLEMENTED, "NotImplemented", message);
       default -> createUnavailable(message);

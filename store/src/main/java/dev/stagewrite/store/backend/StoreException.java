@@ -5,11 +5,21 @@ public final class StoreException extends RuntimeException {
   private static final long serialVersionUID = 1L;
   private final int status;
   private final String code;
+  private final boolean isOverload;
 
   public StoreException(int status, String code, String message) {
+    this(status, code, message, false);
+  }
+
+  StoreException(int status, String code, String message, boolean isOverload) {
     super(message, null, false, false);
+    this.isOverload = isOverload;
     this.status = status;
     this.code = code;
+  }
+
+  boolean isOverload() {
+    return isOverload;
   }
 
   public int getStatus() {

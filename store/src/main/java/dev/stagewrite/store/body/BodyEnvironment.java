@@ -1,6 +1,6 @@
 package dev.stagewrite.store.body;
 
-import dev.stagewrite.store.chunk.UploadLimiter;
+import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.Topology;
@@ -20,7 +20,8 @@ public record BodyEnvironment(
     PeerClient client,
     WorkerExecutor readExecutor,
     WriteQueue writeQueue,
-    UploadLimiter uploadLimiter,
+    RequestLimiter uploadLimiter,
+    RequestLimiter downloadLimiter,
     SegmentLimiter segmentLimiter,
     Semaphore directReadPermits,
     RepairActivity repairActivity) {}

@@ -3,6 +3,7 @@ package dev.stagewrite.store.body;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ByteBuffers;
+import dev.stagewrite.store.disk.DescriptorExhaustion;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.buffer.Buffer;
@@ -180,6 +181,9 @@ public final class BodyFiles {
   }
 
   private StoreException markUnreadable(BodyId body, IOException cause, boolean isPermanent) {
+    if (DescriptorExhaustion.isCauseOf(cause)) {
+      return Failures.createOverloaded("cannot open body " + body.toName() + ": " + cause);
+    }
     boolean isMissing = cause instanceof NoSuchFileException;
     if ((body.hasSingleCopy() || unreadableBodies.add(body)) && !isMissing) {
       LOGGER.warn("cannot read {}: {}", getPath(body), cause.getMessage());

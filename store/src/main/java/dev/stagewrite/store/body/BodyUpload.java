@@ -204,11 +204,12 @@ public final class BodyUpload {
               .findFirst()
               .orElseGet(
                   () ->
-                      Failures.createUnavailable(
+                      Failures.combineFailures(
                           "cannot store the value on a majority of replicas: "
                               + failures.stream()
                                   .map(Throwable::getMessage)
-                                  .collect(Collectors.joining("; ")))));
+                                  .collect(Collectors.joining("; ")),
+                          failures)));
     }
   }
 

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -50,6 +51,9 @@ public final class GroupBodies {
 
   private static final long HEDGE_DELAY_MILLIS = 500;
   private static final long READ_TIMEOUT_MILLIS = 20_000;
+  private static final long QUEUE_TIMEOUT_MILLIS = 1000;
+  private static final long REFUSAL_RETRY_DELAY_MILLIS = 100;
+  private static final int REFUSAL_RETRY_COUNT = 40;
   private static final int MAXIMUM_LOST_SEGMENT_COUNT = 256;
 
   private final BodyEnvironment environment;
@@ -134,7 +138,7 @@ public final class GroupBodies {
   public Future<Void> receiveFile(BodyId body, HttpServerRequest request) {
     return environment
         .uploadLimiter()
-        .admitUpload(
+        .admitRequest(
             () ->
                 senderMonitor.monitorUpload(
                     body.nodeIndex(), request, receiveAdmittedFile(body, request)))
@@ -185,10 +189,16 @@ public final class GroupBodies {
   /**
    * Sends a range of the local copy without copying it, or fails before it has written anything.
    */
-  public Future<Void> sendLocalRange(BodyRange range, HttpServerResponse response) {
+  public Future<Void> sendLocalRange(BodyRange range, HttpServerRequest request) {
+    return environment
+        .downloadLimiter()
+        .admitDownload(request, () -> sendAdmittedRange(range, request.response()));
+  }
+
+  private Future<Void> sendAdmittedRange(BodyRange range, HttpServerResponse response) {
     // The checksum covers the very bytes that matched the stored checksums.
     CRC32C checksum = new CRC32C();
-    return openLocalRange(range, checksum::update)
+    return openLocalRange(range, response, checksum::update)
         .compose(
             channel -> {
               MessageChecksum.addHeader(response.headers(), checksum);
@@ -239,10 +249,13 @@ public final class GroupBodies {
     if (isLocal(range.body())
         && range.length() <= ZERO_COPY_LIMIT_BYTES
         && output instanceof HttpServerResponse response) {
-      return openLocalRange(range, bytes -> {})
+      return openLocalRange(range, response, bytes -> {})
           .compose(
               channel -> sendFile(channel, range, response),
-              failure -> sendSegments(range, output));
+              failure ->
+                  Failures.isOverloaded(failure) || response.closed()
+                      ? Future.failedFuture(failure)
+                      : sendSegments(range, output));
     }
     return sendSegments(range, output);
   }
@@ -259,10 +272,30 @@ public final class GroupBodies {
     return isDirect;
   }
 
-  private Future<FileChannel> openLocalRange(BodyRange range, Consumer<ByteBuffer> consumer) {
+  /** Does no work for a client that has disconnected, or that is about to time out. */
+  private Future<FileChannel> openLocalRange(
+      BodyRange range, HttpServerResponse response, Consumer<ByteBuffer> consumer) {
+    long startNanos = System.nanoTime();
     return environment
         .readExecutor()
-        .executeBlocking(() -> requireNonNull(files).openVerified(range, consumer), false);
+        .executeBlocking(
+            () -> {
+              requireConnected(response);
+              long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+              if (waitMillis > QUEUE_TIMEOUT_MILLIS) {
+                throw Failures.createOverloaded(
+                    "the read waited " + waitMillis + " ms for the disk");
+              }
+              return requireNonNull(files)
+                  .openVerified(range, consumer.andThen(bytes -> requireConnected(response)));
+            },
+            false);
+  }
+
+  private static void requireConnected(HttpServerResponse response) {
+    if (response.closed()) {
+      throw Failures.createUnavailable("the client has disconnected");
+    }
   }
 
   private static Future<Void> sendFile(
@@ -306,7 +339,9 @@ public final class GroupBodies {
     if (remainder.length() == 0) {
       segment.compose(output::end).onComplete(result);
     } else {
-      Future<Buffer> next = readSegment(remainder.takeSegment(segmentBytes));
+      Future<Buffer> next =
+          readLaterSegment(
+              remainder.takeSegment(segmentBytes), result.future(), REFUSAL_RETRY_COUNT);
       segment
           .compose(output::write)
           .onSuccess(
@@ -315,6 +350,19 @@ public final class GroupBodies {
                       next, remainder.skipSegment(segmentBytes), segmentBytes, output, result))
           .onFailure(result::fail);
     }
+  }
+
+  /** Repeats a refused read, because a failure would waste the bytes of {@code transfer}. */
+  private Future<Buffer> readLaterSegment(BodyRange segment, Future<?> transfer, int retryCount) {
+    return readSegment(segment)
+        .recover(
+            failure ->
+                Failures.isOverloaded(failure) && retryCount > 0 && !transfer.isComplete()
+                    ? environment
+                        .vertx()
+                        .timer(REFUSAL_RETRY_DELAY_MILLIS)
+                        .compose(unused -> readLaterSegment(segment, transfer, retryCount - 1))
+                    : Future.failedFuture(failure));
   }
 
   /** Reads a segment from the local copy, or else from a peer. */
@@ -326,22 +374,32 @@ public final class GroupBodies {
             ? Future.failedFuture(Failures.createLost("no local copy"))
             : environment.readExecutor().executeBlocking(() -> local.readRange(segment), false);
     Future<Buffer> content = localContent;
+    // Ends the hedged calls that have lost.
+    Promise<Void> cancellation = Promise.promise();
     IntFunction<Future<Buffer>> readFromPeer =
         peer ->
             environment
                 .client()
-                .callPeer(peer, PeerOperation.READ_BODY, groupIndex, Codec.encodeBuffer(segment));
+                .callPeerUntil(
+                    cancellation.future(),
+                    peer,
+                    PeerOperation.READ_BODY,
+                    groupIndex,
+                    Codec.encodeBuffer(segment));
     Integer holderIndex = segment.body().holderIndex();
     if (holderIndex != null && local == null) {
       content = holderMonitor.monitorRead(holderIndex, readFromPeer.apply(holderIndex));
     } else if (holderIndex == null && caller != null) {
-      content = content.recover(failure -> caller.callOnce(READ_TIMEOUT_MILLIS, readFromPeer));
+      content =
+          content
+              .recover(failure -> caller.callOnce(READ_TIMEOUT_MILLIS, readFromPeer))
+              .andThen(unused -> cancellation.complete());
     }
     return content.recover(
         failure -> {
           String message = "no intact copy of the value is available: " + failure.getMessage();
           if (!Failures.isLost(failure) || !Failures.isLost(localContent.cause())) {
-            return Future.failedFuture(Failures.createUnavailable(message));
+            return Future.failedFuture(Failures.combineFailures(message, List.of(failure)));
           }
           if (!lostSegments.contains(segment)
               && lostSegments.offerFirst(segment)

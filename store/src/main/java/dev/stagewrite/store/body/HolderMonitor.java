@@ -22,7 +22,9 @@ final class HolderMonitor {
     long startNanos = System.nanoTime();
     return read.andThen(
             result -> {
-              if (result.succeeded() || Failures.isLost(result.cause())) {
+              if (result.succeeded()
+                  || Failures.isLost(result.cause())
+                  || Failures.isOverloaded(result.cause())) {
                 answeredAtNanos.put(nodeIndex, System.nanoTime());
                 silentSinceNanos.remove(nodeIndex);
               }

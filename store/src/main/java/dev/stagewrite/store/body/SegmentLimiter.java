@@ -31,7 +31,7 @@ public final class SegmentLimiter {
     return segmentBytes > SMALL_SEGMENT_BYTES
         ? admitRead(lengthBytes, SMALL_SEGMENT_BYTES, heapBytes / 3, read)
         : Future.failedFuture(
-            Failures.createUnavailable(
+            Failures.createOverloaded(
                 "the reads in progress hold "
                     + limitBytes
                     + " bytes, the limit for the node's -Xmx"));

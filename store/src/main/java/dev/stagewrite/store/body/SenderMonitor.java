@@ -1,7 +1,7 @@
 package dev.stagewrite.store.body;
 
+import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.chunk.ChunkReceiver;
-import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.peer.PeerOperation;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -53,7 +53,7 @@ final class SenderMonitor {
 
   private static boolean isStalled(HttpServerRequest request) {
     return !request.isEnded()
-        && ChunkReceiver.getIdleMillis(request) >= UploadLimiter.STALL_TIMEOUT_MILLIS;
+        && ChunkReceiver.getIdleMillis(request) >= RequestLimiter.STALL_TIMEOUT_MILLIS;
   }
 
   private static void closeIfStalled(HttpServerRequest request) {

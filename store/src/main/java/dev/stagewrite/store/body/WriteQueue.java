@@ -89,7 +89,7 @@ public final class WriteQueue implements AutoCloseable {
     return chunkPermits.tryAcquire()
         ? write.get().andThen(unused -> chunkPermits.release())
         : Future.failedFuture(
-            Failures.createUnavailable(maximumChunkCount + " chunks are waiting for the disk"));
+            Failures.createOverloaded(maximumChunkCount + " chunks are waiting for the disk"));
   }
 
   /** Returns whether more than a quarter of the bound is in use. */

@@ -117,7 +117,10 @@ public final class HedgedCaller {
               .collect(Collectors.joining("; "));
       boolean isLost =
           failures.size() == nodes.size() && failures.values().stream().allMatch(Failures::isLost);
-      result.tryFail(isLost ? Failures.createLost(message) : Failures.createUnavailable(message));
+      result.tryFail(
+          isLost
+              ? Failures.createLost(message)
+              : Failures.combineFailures(message, failures.values()));
     }
   }
 }

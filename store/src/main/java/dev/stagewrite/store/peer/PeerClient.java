@@ -1,14 +1,18 @@
 package dev.stagewrite.store.peer;
 
+import dev.stagewrite.store.admission.ConnectionLimiter;
+import dev.stagewrite.store.admission.DescriptorBudget;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.ClientResolverConfig;
 import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientConfig;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
@@ -18,7 +22,9 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Calls one port of the other nodes. */
 public final class PeerClient {
@@ -28,6 +34,15 @@ public final class PeerClient {
 
   /** Keeps socket buffers in the CPU cache. Unlike SO_SNDBUF, it does not limit bytes in flight. */
   private static final long UNSENT_LIMIT_BYTES = 256 << 10;
+
+  /** Of all clients, because they share the descriptors of the process. */
+  private static final AtomicInteger CONNECTION_COUNT = new AtomicInteger();
+
+  /**
+   * A peer can restart on another address. Vert.x would keep the old one for 5 minutes, whatever
+   * the TTL of its DNS record. A lookup with the same result keeps the open connections.
+   */
+  private static final Duration ADDRESS_CACHE_DURATION = Duration.ofSeconds(5);
 
   private final HttpClient client;
   private final Topology topology;
@@ -53,17 +68,22 @@ public final class PeerClient {
         vertx
             .httpClientBuilder()
             .with(options)
+            .with(
+                new HttpClientConfig(options)
+                    .setResolverConfig(
+                        new ClientResolverConfig().setMaxKeepAlive(ADDRESS_CACHE_DURATION)))
             .with(new PoolOptions().setHttp1MaxSize(MAXIMUM_CONNECTIONS_PER_PEER))
             .withConnectHandler(PeerClient::configureConnection)
             .build();
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Adding a listener returns its own future.
   private static void configureConnection(HttpConnection connection) {
     PeerServer.configureConnection(connection);
-    ((ConnectionBase) connection)
-        .channel()
-        .config()
-        .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES);
+    Channel channel = ((ConnectionBase) connection).channel();
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES);
+    CONNECTION_COUNT.incrementAndGet();
+    channel.closeFuture().addListener(unused -> CONNECTION_COUNT.decrementAndGet());
   }
 
   /** Sends {@code content} and returns the response body. */
@@ -80,14 +100,36 @@ public final class PeerClient {
       Buffer content,
       Set<CallOption> options) {
     return openRequest(nodeIndex, operation, groupIndex, "")
+        .compose(request -> sendMessage(request, content, options));
+  }
+
+  /** Like {@link #callPeer}, but aborts the call if {@code cancellation} completes first. */
+  public Future<Buffer> callPeerUntil(
+      Future<?> cancellation,
+      int nodeIndex,
+      PeerOperation operation,
+      int groupIndex,
+      Buffer content) {
+    return openRequest(nodeIndex, operation, groupIndex, "")
         .compose(
             request -> {
-              options.forEach(option -> request.putHeader(option.headerName, "true"));
-              MessageChecksum.addHeader(
-                  request.headers(), MessageChecksum.computeChecksum(content));
-              return limitDuration(request, request.send(content))
-                  .compose(response -> limitDuration(request, readResponse(response)));
+              Future<Buffer> reply = sendMessage(request, content, Set.of());
+              cancellation.onComplete(
+                  unused -> {
+                    if (!reply.isComplete()) {
+                      abortRequest(request);
+                    }
+                  });
+              return reply;
             });
+  }
+
+  private Future<Buffer> sendMessage(
+      HttpClientRequest request, Buffer content, Set<CallOption> options) {
+    options.forEach(option -> request.putHeader(option.headerName, "true"));
+    MessageChecksum.addHeader(request.headers(), MessageChecksum.computeChecksum(content));
+    return limitDuration(request, request.send(content))
+        .compose(response -> limitDuration(request, readResponse(response)));
   }
 
   private <T> Future<T> limitDuration(HttpClientRequest request, Future<T> step) {
@@ -106,17 +148,9 @@ public final class PeerClient {
     return result.future();
   }
 
-  /**
-   * Closes the connection of an unfinished request and discards its unsent bytes. Vert.x would
-   * first wait until they are sent, which a paused peer prevents for as long as it is paused.
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // The futures of the request report the close.
+  /** Closes the connection of an unfinished request and discards its unsent bytes. */
   public static void abortRequest(HttpClientRequest request) {
-    ChannelHandlerContext context =
-        ((ConnectionBase) request.connection()).channel().pipeline().firstContext();
-    if (context != null) {
-      context.close();
-    }
+    ConnectionLimiter.abortConnection(request.connection());
   }
 
   /** Opens a request whose body and timeout are the caller's responsibility. */
@@ -134,6 +168,10 @@ public final class PeerClient {
           HttpHeaders.AUTHORIZATION, authenticator.createAuthorization(nodeIndex, operation));
     } catch (StoreException e) {
       return Future.failedFuture(e);
+    }
+    if (port == PeerPort.DATA
+        && CONNECTION_COUNT.get() > DescriptorBudget.IDLE_OUTGOING_CONNECTIONS.getLimit()) {
+      options.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
     }
     return client.request(options);
   }

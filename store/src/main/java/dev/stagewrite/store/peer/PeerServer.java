@@ -1,5 +1,7 @@
 package dev.stagewrite.store.peer;
 
+import dev.stagewrite.store.admission.ConnectionLimiter;
+import dev.stagewrite.store.admission.DescriptorBudget;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkReceiver;
@@ -13,6 +15,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -24,6 +27,9 @@ import java.util.stream.Stream;
 public final class PeerServer {
   static final int MAXIMUM_CHUNK_BYTES = 512 * 1024;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
+
+  /** Only the four nodes that share a group with this one connect to its Raft port. */
+  private static final int MAXIMUM_RAFT_CONNECTION_COUNT = 128;
 
   /** Four times the largest batch of log entries that Ratis sends. */
   private static final int MAXIMUM_MESSAGE_BYTES = 16 << 20;
@@ -46,6 +52,12 @@ public final class PeerServer {
   private final String host;
   private final RequestHandler handler;
   private final PeerAuthenticator authenticator;
+  private final Map<PeerPort, ConnectionLimiter> limiters =
+      Map.of(
+          PeerPort.RAFT,
+          new ConnectionLimiter(MAXIMUM_RAFT_CONNECTION_COUNT),
+          PeerPort.DATA,
+          new ConnectionLimiter(DescriptorBudget.INCOMING_PEER_CONNECTIONS.getLimit()));
 
   public PeerServer(
       Topology topology, PeerAuthenticator authenticator, String host, RequestHandler handler) {
@@ -70,10 +82,11 @@ public final class PeerServer {
       options.setSsl(true).setKeyCertOptions(security.certificate());
     }
     int number = port.getNumber(topology, topology.nodeIndex());
+    ConnectionLimiter limiter = Objects.requireNonNull(limiters.get(port));
     return vertx
         .createHttpServer(options)
-        .connectionHandler(PeerServer::configureServerConnection)
-        .requestHandler(this::serveRequest)
+        .connectionHandler(connection -> configureServerConnection(connection, limiter))
+        .requestHandler(request -> serveRequest(request, limiter))
         .listen(number, host)
         .recover(
             failure ->
@@ -89,8 +102,10 @@ public final class PeerServer {
         .mapEmpty();
   }
 
-  /** Prepares a server's connection for large request bodies. */
-  public static void configureServerConnection(HttpConnection connection) {
+  /** Counts a server's connection, and prepares it for large request bodies. */
+  public static void configureServerConnection(
+      HttpConnection connection, ConnectionLimiter limiter) {
+    limiter.addConnection(connection);
     configureConnection(connection);
     ChunkReceiver.addTo(connection);
   }
@@ -106,7 +121,7 @@ public final class PeerServer {
     connection.exceptionHandler(failure -> {});
   }
 
-  private void serveRequest(HttpServerRequest request) {
+  private void serveRequest(HttpServerRequest request, ConnectionLimiter limiter) {
     String authorization =
         Objects.requireNonNullElse(request.getHeader(HttpHeaders.AUTHORIZATION), "");
     if (!authenticator.hasValidToken(authorization)) {
@@ -132,10 +147,14 @@ public final class PeerServer {
       return;
     }
     if (operation == PeerOperation.WRITE_BODY || checkMessageSize(request)) {
-      Future.succeededFuture(Integer.parseInt(path.group(2)))
-          .compose(
-              groupIndex -> handler.handleRequest(operation, groupIndex, path.group(3), request))
-          .onFailure(failure -> sendFailure(request, Failures.convertFailure(failure)));
+      request.response().headersEndHandler(unused -> limiter.limitKeepAlive(request.response()));
+      limiter.trackRequest(
+          request,
+          Future.succeededFuture(Integer.parseInt(path.group(2)))
+              .compose(
+                  groupIndex ->
+                      handler.handleRequest(operation, groupIndex, path.group(3), request))
+              .onFailure(failure -> sendFailure(request, Failures.convertFailure(failure))));
     }
   }
 
@@ -187,7 +206,7 @@ public final class PeerServer {
     if (request.response().headWritten()) {
       request.connection().close();
     } else if (!request.response().closed()) {
-      request.response().setStatusCode(failure.getStatus()).end(failure.getMessage());
+      request.response().setStatusCode(Failures.getPeerStatus(failure)).end(failure.getMessage());
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.stagewrite.store.raft;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
+import dev.stagewrite.store.disk.DescriptorExhaustion;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyListener;
@@ -110,15 +111,18 @@ public final class Replica implements AutoCloseable {
     boolean failedBefore = false;
     do {
       boolean hadSpace = environment.directory().hasSpace();
-      boolean opened = runMember(failedBefore);
+      boolean mayBeCorrupt = runMember(failedBefore);
       // A replica that fails to open on a full disk may be intact.
       failedOpenCount =
-          !opened && hadSpace && environment.directory().hasSpace() ? failedOpenCount + 1 : 0;
+          mayBeCorrupt && hadSpace && environment.directory().hasSpace() ? failedOpenCount + 1 : 0;
       failedBefore = true;
     } while (waitUntilReopen(failedOpenCount));
   }
 
-  /** Runs a member until it fails or this replica is closed. Returns whether the member opened. */
+  /**
+   * Runs a member until it fails or this replica is closed. Returns whether it failed to open for
+   * another reason than a lack of descriptors.
+   */
   private boolean runMember(boolean verifiesChecksums) {
     boolean opened = false;
     try (RaftMember current = new RaftMember(environment, groupIndex, directory, bodyListener)) {
@@ -139,14 +143,19 @@ public final class Replica implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       closedReason = String.valueOf(e.getMessage());
       LOGGER.error("group={} the replica in {} failed: {}", groupIndex, directory, e.toString());
+      return !opened && !DescriptorExhaustion.isCauseOf(e) && hasFreeDescriptors();
     }
-    return opened;
+    return false;
+  }
+
+  private boolean hasFreeDescriptors() {
+    return DescriptorExhaustion.hasFreeDescriptors(environment.directory().getRoot());
   }
 
   /**
-   * Waits for free space and a delay, and replaces a replica that has failed to open twice. The
-   * delay grows, because Ratis leaks a thread and 8 MiB whenever it cannot open its log. Returns
-   * false once this replica is closed.
+   * Waits for free space, descriptors and a delay, and replaces a replica that has failed to open
+   * twice. The delay grows, because Ratis leaks a thread and 8 MiB whenever it cannot open its log.
+   * Returns false once this replica is closed.
    */
   private boolean waitUntilReopen(int failedOpenCount) {
     long delayMillis =
@@ -155,7 +164,9 @@ public final class Replica implements AutoCloseable {
                 MAXIMUM_REOPEN_DELAY_MILLIS,
                 REOPEN_DELAY_MILLIS * Math.pow(2, failedOpenCount - 1));
     for (;
-        delayMillis > 0 || !environment.directory().hasFreeBytes(REOPEN_FREE_BYTES);
+        delayMillis > 0
+            || !environment.directory().hasFreeBytes(REOPEN_FREE_BYTES)
+            || !hasFreeDescriptors();
         delayMillis -= REOPEN_DELAY_MILLIS) {
       if (failedOpenCount >= 2 && replaceCorruptReplica()) {
         return waitWhileOpen(REOPEN_DELAY_MILLIS);

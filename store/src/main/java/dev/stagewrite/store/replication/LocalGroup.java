@@ -89,8 +89,7 @@ final class LocalGroup implements AutoCloseable {
               .compose(
                   content ->
                       bodies.sendLocalRange(
-                          Codec.decodeRequest(content.getBytes(), BodyRange.class),
-                          request.response()));
+                          Codec.decodeRequest(content.getBytes(), BodyRange.class), request));
       default ->
           PeerServer.serveMessage(
               request,

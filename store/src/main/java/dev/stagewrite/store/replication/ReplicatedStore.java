@@ -2,6 +2,8 @@ package dev.stagewrite.store.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.store.admission.DescriptorBudget;
+import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
@@ -14,7 +16,6 @@ import dev.stagewrite.store.body.RepairActivity;
 import dev.stagewrite.store.body.SegmentLimiter;
 import dev.stagewrite.store.body.WriteQueue;
 import dev.stagewrite.store.chunk.EventLoops;
-import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.PeerAuthenticator;
@@ -150,7 +151,8 @@ public final class ReplicatedStore implements KeyValueStore {
             new PeerClient(vertx, topology, authenticator, PeerPort.DATA),
             vertx.createSharedWorkerExecutor("store-read", READ_THREAD_COUNT),
             writeQueue,
-            UploadLimiter.createPeerLimiter(),
+            RequestLimiter.limitPeerUploads(),
+            RequestLimiter.limitDownloads(DescriptorBudget.PEER_DOWNLOADS),
             new SegmentLimiter(),
             new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DIRECT_READ)),
             repairActivity);

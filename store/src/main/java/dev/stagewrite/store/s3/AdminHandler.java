@@ -84,6 +84,7 @@ final class AdminHandler implements Handler<HttpServerRequest> {
           sendError(
               request, 400, "Content-Length must be present and at most " + MAXIMUM_BODY_BYTES);
         } else {
+          S3Handler.requestBody(request);
           request.body().onSuccess(body -> setFaults(request, body));
         }
       }

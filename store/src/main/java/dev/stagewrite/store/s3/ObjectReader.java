@@ -1,11 +1,14 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +18,27 @@ final class ObjectReader {
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d*)-(\\d*)");
   private final KeyValueStore store;
   private final Buckets buckets;
+  private final ClientLimits limits;
 
   /** The bytes from {@code offset} up to, but excluding, {@code end}. */
   private record Range(long offset, long end) {}
 
-  ObjectReader(KeyValueStore store, Buckets buckets) {
+  ObjectReader(KeyValueStore store, Buckets buckets, ClientLimits limits) {
+    this.limits = limits;
     this.store = store;
     this.buckets = buckets;
   }
 
   /** Sends the whole response, and returns the size of its body. */
   Future<Long> sendObject(S3Request request) {
-    return store.getEntry(request.getObjectKey()).compose(found -> sendIfPresent(request, found));
+    long startNanos = System.nanoTime();
+    return store
+        .getEntry(request.getObjectKey())
+        .compose(
+            found -> {
+              limits.recordLookup(System.nanoTime() - startNanos);
+              return sendIfPresent(request, found);
+            });
   }
 
   private Future<Long> sendIfPresent(S3Request request, Optional<Entry> found) {
@@ -79,8 +91,11 @@ final class ObjectReader {
     if (length == 0 || request.getMethod().equals("HEAD")) {
       return response.end().map(0L);
     }
-    return store
-        .sendValue(entry, range.offset(), length, response)
+    Supplier<Future<Void>> download =
+        () -> store.sendValue(entry, range.offset(), length, response);
+    return (entry.sizeBytes() <= BodyId.INLINE_LIMIT_BYTES
+            ? download.get()
+            : limits.downloads().admitDownload(request.getHttp(), download))
         .map(length)
         .recover(cause -> resendIfReplaced(request, entry, cause));
   }
@@ -90,7 +105,9 @@ final class ObjectReader {
    * bytes. Only the locator shows that, since equal bytes have equal ETags.
    */
   private Future<Long> resendIfReplaced(S3Request request, Entry entry, Throwable cause) {
-    if (request.getResponse().headWritten() || request.getResponse().closed()) {
+    if (request.getResponse().headWritten()
+        || request.getResponse().closed()
+        || Failures.isOverloaded(cause)) {
       return Future.failedFuture(cause);
     }
     request.getResponse().headers().clear();

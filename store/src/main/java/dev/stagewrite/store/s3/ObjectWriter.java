@@ -1,12 +1,11 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.backend.WriteHints;
-import dev.stagewrite.store.chunk.UploadLimiter;
-import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
@@ -31,10 +30,10 @@ final class ObjectWriter {
   private final KeyValueStore store;
   private final Buckets buckets;
   private final FaultInjector faults;
-  private final UploadLimiter uploadLimiter;
+  private final RequestLimiter uploadLimiter;
 
   ObjectWriter(
-      KeyValueStore store, Buckets buckets, FaultInjector faults, UploadLimiter uploadLimiter) {
+      KeyValueStore store, Buckets buckets, FaultInjector faults, RequestLimiter uploadLimiter) {
     this.uploadLimiter = uploadLimiter;
     this.store = store;
     this.buckets = buckets;
@@ -57,19 +56,6 @@ final class ObjectWriter {
 
   /** Stores a verified body under {@code storeKey}, and sets the response's ETag and checksums. */
   Future<Response> writeValue(
-      S3Request request,
-      RequestBody body,
-      String storeKey,
-      Map<String, String> headers,
-      Condition condition) {
-    // An inline value takes no chunk, so leases and commits continue beside many uploads.
-    return body.getSizeBytes() <= BodyId.INLINE_LIMIT_BYTES
-        ? writeAdmittedValue(request, body, storeKey, headers, condition)
-        : uploadLimiter.admitUpload(
-            () -> writeAdmittedValue(request, body, storeKey, headers, condition));
-  }
-
-  private Future<Response> writeAdmittedValue(
       S3Request request,
       RequestBody body,
       String storeKey,

@@ -1,12 +1,12 @@
 package dev.stagewrite.store.s3;
 
-import static dev.stagewrite.store.chunk.UploadLimiter.STALL_TIMEOUT_MILLIS;
+import static dev.stagewrite.store.admission.RequestLimiter.STALL_TIMEOUT_MILLIS;
 
+import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkReceiver;
-import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -60,17 +60,25 @@ final class RequestBody {
         };
     sha256 =
         decoder != null || payloadHash.equals("UNSIGNED-PAYLOAD") ? null : Digest.ofHash("SHA-256");
-    String lengthHeader = decoder == null ? "content-length" : "x-amz-decoded-content-length";
+    sizeBytes = readSize(request);
+    if (sizeBytes > limitBytes) {
+      throw S3Error.ENTITY_TOO_LARGE.createException(
+          "The body has " + sizeBytes + " bytes; the limit is " + limitBytes);
+    }
+  }
+
+  /** Returns the size of the decoded body, which the request must state. */
+  static long readSize(S3Request request) {
+    String lengthHeader =
+        String.valueOf(request.getHeader("x-amz-content-sha256")).startsWith("STREAMING-")
+            ? "x-amz-decoded-content-length"
+            : "content-length";
     String length = request.getHeader(lengthHeader);
     if (length == null) {
       throw S3Error.MISSING_CONTENT_LENGTH.createException(
           "The request has no " + lengthHeader + " header");
     }
-    sizeBytes = S3Request.parseNumber(lengthHeader, length);
-    if (sizeBytes > limitBytes) {
-      throw S3Error.ENTITY_TOO_LARGE.createException(
-          "The body has " + sizeBytes + " bytes; the limit is " + limitBytes);
-    }
+    return S3Request.parseNumber(lengthHeader, length);
   }
 
   long getSizeBytes() {
@@ -112,7 +120,7 @@ final class RequestBody {
    * Passes the decoded bytes to {@code writer}. They are verified only when the result succeeds.
    * Fails with 503 if the sender stalls while {@code limiter} is saturated.
    */
-  Future<Verified> writeTo(ValueWriter writer, UploadLimiter limiter) {
+  Future<Verified> writeTo(ValueWriter writer, RequestLimiter limiter) {
     if (decoder == null && sizeBytes >= ChunkPool.SMALL_CHUNK_BYTES) {
       ChunkReceiver.enableChunks(request.getHttp());
     }

@@ -1,19 +1,22 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkReceiver;
-import dev.stagewrite.store.chunk.UploadLimiter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxException;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +24,9 @@ import org.slf4j.LoggerFactory;
 final class S3Handler implements Handler<HttpServerRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Handler.class);
   private static final long CLOSE_DELAY_MILLIS = 1000;
+  private static final String OVERLOADED_HEADER = "x-stagewrite-overloaded";
   private final KeyValueStore store;
+  private final ClientLimits limits;
   private final FaultInjector faults;
   private final SignatureVerifier verifier;
   private final RequestMetrics metrics;
@@ -38,14 +43,15 @@ final class S3Handler implements Handler<HttpServerRequest> {
       S3ServerOptions options,
       FaultInjector faults,
       MeterRegistry registry,
-      UploadLimiter uploadLimiter) {
+      ClientLimits limits) {
+    this.limits = limits;
     this.store = store;
     this.faults = faults;
     verifier = new SignatureVerifier(options);
     metrics = new RequestMetrics(registry);
     buckets = new Buckets(store);
-    reader = new ObjectReader(store, buckets);
-    writer = new ObjectWriter(store, buckets, faults, uploadLimiter);
+    reader = new ObjectReader(store, buckets, limits);
+    writer = new ObjectWriter(store, buckets, faults, limits.uploads());
     uploads = new Uploads(store);
     placementHeader = new PlacementHeader(store);
   }
@@ -54,7 +60,8 @@ final class S3Handler implements Handler<HttpServerRequest> {
   public void handle(HttpServerRequest http) {
     long startNanos = System.nanoTime();
     HttpServerResponse response = http.response();
-    response.headersEndHandler(unused -> addDate(response));
+    response.headersEndHandler(unused -> addCommonHeaders(http));
+    AtomicBoolean isAdmitted = new AtomicBoolean();
     S3Operation operation = null;
     Future<Long> sentBytes;
     try {
@@ -63,20 +70,23 @@ final class S3Handler implements Handler<HttpServerRequest> {
       // Only authenticated clients learn the placement.
       response.headersEndHandler(
           unused -> {
-            addDate(response);
+            addCommonHeaders(http);
             placementHeader.addTo(response);
           });
       request.validateNames();
       operation = S3Operation.of(request);
-      sentBytes = serveRequest(request, operation, signature);
+      sentBytes = admitRequest(request, operation, signature, isAdmitted);
     } catch (RuntimeException e) {
       sentBytes = Future.failedFuture(e);
     }
     S3Operation routed = operation;
+    limits.connections().trackRequest(http, sentBytes);
     sentBytes.onComplete(
         result -> {
           int status =
-              result.succeeded() ? response.getStatusCode() : sendError(http, result.cause());
+              result.succeeded()
+                  ? response.getStatusCode()
+                  : sendError(http, result.cause(), isAdmitted.get());
           metrics.recordRequest(
               routed,
               status,
@@ -88,10 +98,34 @@ final class S3Handler implements Handler<HttpServerRequest> {
         });
   }
 
-  private Future<Long> serveRequest(S3Request request, S3Operation operation, Signature signature) {
+  private Future<Long> admitRequest(
+      S3Request request, S3Operation operation, Signature signature, AtomicBoolean isAdmitted) {
     if (!signature.isWriter()) {
       ReaderPolicy.checkAccess(operation, request.getKey());
     }
+    return limits
+        .selectLimiter(request, operation)
+        .admitRequest(
+            () -> {
+              isAdmitted.set(true);
+              requestBody(request.getHttp());
+              return serveRequest(request, operation, signature);
+            });
+  }
+
+  /** Tells a client that waits for permission to send its body. */
+  static void requestBody(HttpServerRequest http) {
+    if (expectsContinue(http)) {
+      http.response().writeContinue();
+    }
+  }
+
+  private static boolean expectsContinue(HttpServerRequest http) {
+    return http.version() == HttpVersion.HTTP_1_1
+        && http.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true);
+  }
+
+  private Future<Long> serveRequest(S3Request request, S3Operation operation, Signature signature) {
     if (operation.isWrite()) {
       request.getHttp().pause();
     }
@@ -172,7 +206,7 @@ final class S3Handler implements Handler<HttpServerRequest> {
    * Sends the error document, or closes the connection if it is too late for one; returns the
    * status.
    */
-  private static int sendError(HttpServerRequest http, Throwable cause) {
+  private static int sendError(HttpServerRequest http, Throwable cause, boolean isAdmitted) {
     HttpServerResponse response = http.response();
     StoreException error =
         cause instanceof StoreException known
@@ -193,7 +227,12 @@ final class S3Handler implements Handler<HttpServerRequest> {
       return error.getStatus();
     }
     response.headers().clear();
-    if (S3Error.ENTITY_TOO_LARGE.matches(error) && !http.isEnded()) {
+    if (Failures.isOverloaded(error)) {
+      response.putHeader(OVERLOADED_HEADER, "1");
+    }
+    // The rest of the body is too large to discard, or will never arrive.
+    if ((S3Error.ENTITY_TOO_LARGE.matches(error) || (!isAdmitted && expectsContinue(http)))
+        && !http.isEnded()) {
       response.putHeader("Connection", "close");
       Vertx.currentContext()
           .owner()
@@ -206,6 +245,14 @@ final class S3Handler implements Handler<HttpServerRequest> {
             .finishDocument();
     sendResponse(response, new Response(error.getStatus(), document));
     return error.getStatus();
+  }
+
+  private void addCommonHeaders(HttpServerRequest http) {
+    addDate(http.response());
+    // The next renewal of a lease must not wait behind other new connections.
+    if (!ClientLimits.isControlWrite(http)) {
+      limits.connections().limitKeepAlive(http.response());
+    }
   }
 
   /** Clients correct their clock skew from this header. */

@@ -1,7 +1,6 @@
 package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.KeyValueStore;
-import dev.stagewrite.store.chunk.UploadLimiter;
 import dev.stagewrite.store.peer.PeerServer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -22,18 +21,18 @@ public final class S3Server {
   private static final int IDLE_TIMEOUT_SECONDS = 300;
   private static final Duration EXPIRY_INTERVAL = Duration.ofHours(1);
   private static final AtomicInteger SERVER_COUNT = new AtomicInteger();
-  private final UploadLimiter uploadLimiter;
+  private final ClientLimits limits;
   private volatile int port;
 
-  private S3Server(UploadLimiter uploadLimiter) {
-    this.uploadLimiter = uploadLimiter;
+  private S3Server(ClientLimits limits) {
+    this.limits = limits;
   }
 
   /** Starts the server, and completes once the port is bound. */
   public static Future<S3Server> start(
       Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry) {
-    S3Server server =
-        new S3Server(UploadLimiter.createClientLimiter(store.getPlacement().groupCount() > 1));
+    S3Server server = new S3Server(ClientLimits.ofStore(store.getPlacement().groupCount()));
+    server.limits.registerGauges(registry);
     int serverNumber = SERVER_COUNT.incrementAndGet();
     FaultInjector faults = new FaultInjector(store);
     AdminHandler admin = new AdminHandler(options, store, registry, faults);
@@ -44,12 +43,14 @@ public final class S3Server {
     Supplier<Deployable> listener =
         () ->
             context -> {
-              S3Handler handler =
-                  new S3Handler(store, options, faults, registry, server.uploadLimiter);
+              S3Handler handler = new S3Handler(store, options, faults, registry, server.limits);
               return vertx
                   .createHttpServer(createHttpOptions(options))
                   .exceptionHandler(unused -> connectionFailures.increment())
-                  .connectionHandler(PeerServer::configureServerConnection)
+                  .connectionHandler(
+                      connection ->
+                          PeerServer.configureServerConnection(
+                              connection, server.limits.connections()))
                   .requestHandler(
                       request ->
                           (AdminHandler.isAdminRequest(request) ? admin : handler).handle(request))
@@ -77,7 +78,6 @@ public final class S3Server {
   private static HttpServerOptions createHttpOptions(S3ServerOptions options) {
     HttpServerOptions httpOptions =
         new HttpServerOptions()
-            .setHandle100ContinueAutomatically(true)
             .setHttp2ClearTextEnabled(false)
             .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
             .setMaxInitialLineLength(Limits.REQUEST_LINE_BYTES)

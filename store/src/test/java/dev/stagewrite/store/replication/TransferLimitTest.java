@@ -1,15 +1,17 @@
 package dev.stagewrite.store.replication;
 
-import static dev.stagewrite.store.replication.TestCluster.assertFails;
 import static dev.stagewrite.store.replication.TestCluster.waitUntil;
 import static dev.stagewrite.store.replication.TestCluster.writeValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
+import dev.stagewrite.store.backend.WriteHints;
 import dev.stagewrite.store.state.BodyId;
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,12 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The tests take a node's permits in place of thousands of other transfers. */
 class TransferLimitTest {
   private static final byte[] VALUE = TestCluster.createValue(1, 1_000_000);
+  private static final String DOWNLOAD_PERMITS = "environment.downloadLimiter.permits";
   @TempDir Path root;
 
   @Test
@@ -35,14 +39,62 @@ class TransferLimitTest {
       Semaphore permits = cluster.getGroupField(1, 0, path, Semaphore.class);
       permits.drainPermits();
       cluster.getGroupField(2, 0, path, Semaphore.class).drainPermits();
-      assertFails(
-          503, cluster.startCall(0, store -> writeValue(store, "key", VALUE, Condition.NONE)));
+      assertThatThrownBy(() -> cluster.putValue(0, "key", VALUE)).matches(Failures::isOverloaded);
 
       permits.release();
       cluster.putValue(0, "key", VALUE);
       waitUntil("the permit is released", () -> permits.availablePermits() == 1);
       waitUntil("node 2 has repaired its copy", () -> cluster.listBodyFiles(2).size() == 1);
       assertThat(cluster.getValue(2, "key")).isEqualTo(VALUE);
+    }
+  }
+
+  @Test
+  void forwarderReportsRefusalOfAllReplicasAsOverload() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 4)) {
+      cluster.startAll();
+      String key = cluster.createKeys("key").get(0);
+      cluster.putValue(0, key, VALUE);
+      waitUntil(
+          "all replicas have their copies",
+          () ->
+              Stream.of(0, 1, 2)
+                  .allMatch(
+                      node ->
+                          TestCluster.findFiles(cluster.getDirectory(node), "groups/0/bodies/.*")
+                                  .size()
+                              == 1));
+      List<Semaphore> permits =
+          Stream.of(0, 1, 2)
+              .map(node -> cluster.getGroupField(node, 0, DOWNLOAD_PERMITS, Semaphore.class))
+              .toList();
+      permits.forEach(Semaphore::drainPermits);
+      assertThatThrownBy(() -> cluster.getValue(3, key)).matches(Failures::isOverloaded);
+
+      permits.get(0).release();
+      assertThat(cluster.getValue(3, key)).isEqualTo(VALUE);
+    }
+  }
+
+  @Test
+  void overloadedHolderDoesNotLoseSingleCopy() throws IOException, InterruptedException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.startAll();
+      WriteHints hints =
+          WriteHints.parseHeaders(
+              MultiMap.caseInsensitiveMultiMap().add("x-stagewrite-copies", "1"));
+      cluster.runCall(
+          0,
+          store -> writeValue(store.startWrite("key", VALUE.length, hints), VALUE, Condition.NONE));
+      Semaphore permits = cluster.getGroupField(0, 0, DOWNLOAD_PERMITS, Semaphore.class);
+      permits.drainPermits();
+      assertThatThrownBy(() -> cluster.getValue(1, "key")).matches(Failures::isOverloaded);
+      // A holder that fails every read for 5 s counts as lost.
+      Thread.sleep(5100);
+      assertThatThrownBy(() -> cluster.getValue(1, "key")).matches(Failures::isOverloaded);
+
+      permits.release();
+      assertThat(cluster.getValue(1, "key")).isEqualTo(VALUE);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,18 +8,25 @@ import dev.stagewrite.store.chunk.EventLoops;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Map;
 import java.util.Random;
+import java.util.Scanner;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -113,6 +121,38 @@ abstract class ServerFixture {
 
   void setFaults(String json) throws Exception {
     assertThat(sendAdmin("PUT", "faults", "token", json).statusCode()).isEqualTo(200);
+  }
+
+  /** Opens a connection, and sends the signed head of a request whose body is {@code content}. */
+  Socket sendHead(SdkHttpRequest.Builder builder, String key, String content) throws IOException {
+    SdkHttpRequest unsigned = builder.uri(endpoint).encodedPath("/warehouse/" + key).build();
+    StringBuilder head =
+        new StringBuilder(unsigned.method() + " /warehouse/" + key + " HTTP/1.1\r\n");
+    AwsV4HttpSigner.create()
+        .sign(
+            request ->
+                request
+                    .identity(AwsCredentialsIdentity.create("writer", "writer-secret"))
+                    .request(unsigned)
+                    .payload(ContentStreamProvider.fromUtf8String(content))
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                    .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1"))
+        .request()
+        .forEachHeader((name, values) -> head.append(name + ": " + values.get(0) + "\r\n"));
+    Socket socket = new Socket(endpoint.getHost(), endpoint.getPort());
+    socket.setSoTimeout(15_000);
+    socket.setTcpNoDelay(true);
+    socket.getOutputStream().write((head + "\r\n").getBytes(UTF_8));
+    return socket;
+  }
+
+  static String readStatusLine(Socket socket) throws IOException {
+    return new Scanner(socket.getInputStream(), UTF_8).nextLine();
+  }
+
+  /** The sender must have left no unread byte on the node, whose close would then be a reset. */
+  static String readUntilClosed(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
   }
 
   static byte[] generateBytes(int sizeBytes) {

@@ -4,24 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.store.backend.Failures;
-import dev.stagewrite.store.chunk.UploadLimiter;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.Socket;
-import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
-import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
-import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 
 /** Uploads whose senders send nothing for longer than the stall timeout of 5 s. */
 class StalledUploadTest extends ServerFixture {
@@ -37,7 +32,7 @@ class StalledUploadTest extends ServerFixture {
   @Test
   void abortsOnlyStalledSenderAtLimit() throws Exception {
     Semaphore permits =
-        FieldSupport.EXTRACTION.fieldValue("uploadLimiter.permits", Semaphore.class, server);
+        FieldSupport.EXTRACTION.fieldValue("limits.uploads.permits", Semaphore.class, server);
     permits.drainPermits();
     permits.release(3);
     Promise<Void> capacity = Promise.promise();
@@ -83,53 +78,25 @@ class StalledUploadTest extends ServerFixture {
       sendBytes(resumed, CHUNKED_BYTES - 1);
       assertThat(readStatusLine(resumed)).contains("200");
 
-      UploadLimiter peerLimiter = UploadLimiter.createPeerLimiter();
-      FieldSupport.EXTRACTION.fieldValue("permits", Semaphore.class, peerLimiter).drainPermits();
-      String refusal = peerLimiter.admitUpload(Future::succeededFuture).cause().getMessage();
-      backend.appendResult =
-          () -> Future.failedFuture(Failures.createUnavailable("no majority: " + refusal));
-      assertError(503, "ServiceUnavailable", () -> putText("key", TEXT));
+      backend.appendResult = () -> Future.failedFuture(Failures.createOverloaded("no majority"));
+      assertError(503, "SlowDown", () -> putText("key", TEXT));
       assertThat(readUntilClosed(stalled)).contains("503", "SlowDown");
     }
   }
 
   private Socket startUpload(String key, int sizeBytes, int sentBytes) throws IOException {
-    SdkHttpRequest unsigned =
-        SdkHttpRequest.builder()
-            .method(SdkHttpMethod.PUT)
-            .uri(endpoint.resolve("/warehouse/" + key))
-            .putHeader("Content-Length", String.valueOf(sizeBytes))
-            .build();
-    StringBuilder head = new StringBuilder("PUT /warehouse/" + key + " HTTP/1.1\r\n");
-    AwsV4HttpSigner.create()
-        .sign(
-            request ->
-                request
-                    .identity(AwsCredentialsIdentity.create("writer", "writer-secret"))
-                    .request(unsigned)
-                    .payload(ContentStreamProvider.fromUtf8String(TEXT.substring(0, sizeBytes)))
-                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                    .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1"))
-        .request()
-        .forEachHeader((name, values) -> head.append(name + ": " + values.get(0) + "\r\n"));
-    Socket socket = new Socket(endpoint.getHost(), endpoint.getPort());
-    socket.setSoTimeout(15_000);
-    socket.setTcpNoDelay(true);
-    socket.getOutputStream().write((head + "\r\n").getBytes(UTF_8));
+    Socket socket =
+        sendHead(
+            SdkHttpRequest.builder()
+                .method(SdkHttpMethod.PUT)
+                .putHeader("Content-Length", String.valueOf(sizeBytes)),
+            key,
+            TEXT.substring(0, sizeBytes));
     sendBytes(socket, sentBytes);
     return socket;
   }
 
   private static void sendBytes(Socket socket, int byteCount) throws IOException {
     socket.getOutputStream().write(TEXT.getBytes(UTF_8), 0, byteCount);
-  }
-
-  private static String readStatusLine(Socket socket) throws IOException {
-    return new Scanner(socket.getInputStream(), UTF_8).nextLine();
-  }
-
-  /** The sender must have left no unread byte on the node, whose close would then be a reset. */
-  private static String readUntilClosed(Socket socket) throws IOException {
-    return new String(socket.getInputStream().readAllBytes(), UTF_8);
   }
 }

@@ -13,7 +13,7 @@ class UploadLimitTest extends ServerFixture {
   @Test
   void refusesOnlyLargeUploadsBeyondLimit() {
     Semaphore permits =
-        FieldSupport.EXTRACTION.fieldValue("uploadLimiter.permits", Semaphore.class, server);
+        FieldSupport.EXTRACTION.fieldValue("limits.uploads.permits", Semaphore.class, server);
     permits.drainPermits();
     assertError(503, "SlowDown", () -> putText("key", LARGE_TEXT));
     putText("key", "small");

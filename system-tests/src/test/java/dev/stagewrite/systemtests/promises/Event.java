@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(Event.Submission.class),
+  @JsonSubTypes.Type(Event.StatementSubmission.class),
+  @JsonSubTypes.Type(Event.ReportSubmission.class),
   @JsonSubTypes.Type(Event.Planning.class),
   @JsonSubTypes.Type(Event.Call.class),
   @JsonSubTypes.Type(Event.Read.class),
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 })
 sealed interface Event {
   String table();
+
+  static <T> List<T> selectEvents(List<Event> events, Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
 
   /** What a {@link Call} asked for. */
   enum Operation {
@@ -31,6 +37,7 @@ sealed interface Event {
     TAG,
     ROLLBACK,
     UPLOAD_INPUT,
+    REPLACE_INPUT,
     DELETE_INPUT,
     EXPIRE,
     GC,
@@ -45,6 +52,12 @@ sealed interface Event {
 
   /** A job, recorded before it is first sent. */
   record Submission(String table, JobSpecification job) implements Event {}
+
+  /** A write of a ledger, recorded before it is first sent. */
+  record StatementSubmission(String table, LedgerStatement statement) implements Event {}
+
+  /** A job that computes a report of a ledger, recorded before it is first sent. */
+  record ReportSubmission(String table, String jobId, LedgerReport report) implements Event {}
 
   /**
    * The table's last version at a moment after a job was planned, which bounds the job's base

@@ -28,8 +28,16 @@ public final class HistoryChecker {
   }
 
   static List<Violation> findViolations(List<Event> events) {
-    return events.stream().collect(Collectors.groupingBy(Event::table)).values().stream()
-        .flatMap(tableEvents -> new TableChecker(tableEvents).findViolations().stream())
+    return events.stream()
+        .collect(Collectors.groupingBy(event -> LedgerChecker.getLedgerName(event.table())))
+        .entrySet()
+        .stream()
+        .map(
+            group ->
+                group.getKey().startsWith(LedgerClients.NAME_PREFIX)
+                    ? new LedgerChecker(group.getKey(), group.getValue()).findViolations()
+                    : new TableChecker(group.getValue()).findViolations())
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -51,8 +59,15 @@ public final class HistoryChecker {
 
   private static String describeKind(Event event, Set<String> committedJobIds) {
     if (event instanceof Event.Submission submission) {
-      return submission.job().mode()
-          + (committedJobIds.contains(submission.job().jobId()) ? " committed" : " not committed");
+      return describeJob(submission.job().mode(), submission.job().jobId(), committedJobIds);
+    }
+    if (event instanceof Event.StatementSubmission submission) {
+      LedgerStatement statement = submission.statement();
+      return "ledger "
+          + describeJob(statement.kind(), statement.getJobId(event.table()), committedJobIds);
+    }
+    if (event instanceof Event.ReportSubmission submission) {
+      return "report " + describeJob(submission.report(), submission.jobId(), committedJobIds);
     }
     if (event instanceof Event.Call call) {
       return call.operation()
@@ -63,5 +78,9 @@ public final class HistoryChecker {
       return read.source() + (read.missingFile() == null ? " rows" : " missing file");
     }
     return event.getClass().getSimpleName();
+  }
+
+  private static String describeJob(Enum<?> kind, String jobId, Set<String> committedJobIds) {
+    return kind + (committedJobIds.contains(jobId) ? " committed" : " not committed");
   }
 }

@@ -12,6 +12,7 @@ import dev.stagewrite.core.storage.S3Settings;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.systemtests.promises.JobSpecification.Query;
+import dev.stagewrite.systemtests.promises.LedgerClients.Mechanism;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,9 +21,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * on the workers' disks. Three more, which are optional, run jobs of the other datasets. With
  * {@code STAGEWRITE_CATALOGS}, two more share a table in {@code iceberg://lake/billing}. With
  * {@code -Dstagewrite.spark-class-path}, the Spark connector races the third.
+ *
+ * <p>Two ledgers get SQL statements from two writers each, and reports are computed from them. The
+ * columns of the first change. {@code -Dstagewrite.ledger-megabytes} sets the size of the second.
  *
  * <p>As a program it takes {@code HISTORY_FILE DURATION_SECONDS SEED}, uses the cluster that the
  * environment variables name, and then runs {@link HistoryChecker}. Each seed creates its own
@@ -74,8 +80,10 @@ public final class LoadDriver implements AutoCloseable {
   private static final List<WriteMode> SPARK_MODES =
       MODES.stream().filter(mode -> !mode.isRewrite()).toList();
   private static final long PART_SIZE_BYTES = 5 << 20;
+  private static final LedgerFeed SMALL_FEED = new LedgerFeed(20_000, 2);
   private final History history;
   private final List<TableClients> tables = new ArrayList<>();
+  private final List<LedgerClients> ledgers = new ArrayList<>();
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Parallelism.createThreadFactory("load-driver"));
@@ -131,8 +139,28 @@ public final class LoadDriver implements AutoCloseable {
               new RecordingReader(
                   table, history, catalogClient, variables.get("STAGEWRITE_READ_TOKEN"))));
     }
-    environment.parallelism().forEach(tables, TableClients::createTable);
+    for (LedgerFeed feed : List.of(SMALL_FEED, createSecondFeed())) {
+      String name = LedgerClients.NAME_PREFIX + ledgers.size() + "_" + seed;
+      ledgers.add(
+          new LedgerClients(
+              Table.at(environment, Location.parse("s3://warehouse/" + name)),
+              feed,
+              coordinator,
+              history,
+              table ->
+                  new RecordingReader(
+                      table, history, catalogClient, variables.get("STAGEWRITE_READ_TOKEN"))));
+    }
+    environment
+        .parallelism()
+        .forEach(
+            Stream.<Runnable>concat(
+                    tables.stream().map(table -> table::createTable),
+                    ledgers.stream().map(ledger -> ledger::createTable))
+                .toList(),
+            Runnable::run);
     startClients(access.endpoints());
+    startLedgerClients(access.endpoints());
     String sparkClassPath = System.getProperty("stagewrite.spark-class-path");
     if (sparkClassPath != null) {
       sparkProcess =
@@ -167,11 +195,28 @@ public final class LoadDriver implements AutoCloseable {
         Sleeper.SYSTEM.sleep(Duration.ofSeconds(5));
       }
       driver.finishLoad();
+      driver.auditLedgers();
       System.out.println(
           "zombieWriteCount="
               + driver.tables.stream().mapToInt(TableClients::getZombieWriteCount).sum());
     }
     HistoryChecker.main(new String[] {arguments[0]});
+  }
+
+  /** A row with 16 digests takes at least 500 bytes in a Parquet file. */
+  private static LedgerFeed createSecondFeed() {
+    Integer megabytes = Integer.getInteger("stagewrite.ledger-megabytes");
+    return megabytes == null ? SMALL_FEED : new LedgerFeed(megabytes * 2000, 16);
+  }
+
+  /** Looks at the ledgers, and returns the mechanisms that they have exercised. */
+  Set<Mechanism> findObservedMechanisms() {
+    Set<Mechanism> mechanisms = EnumSet.noneOf(Mechanism.class);
+    for (LedgerClients ledger : ledgers) {
+      ledger.observeTable();
+      mechanisms.addAll(ledger.getObservedMechanisms());
+    }
+    return mechanisms;
   }
 
   int getWriterCount() {
@@ -210,6 +255,11 @@ public final class LoadDriver implements AutoCloseable {
     tables.parallelStream().forEach(TableClients::auditTable);
   }
 
+  /** Follows {@link #finishLoad}. */
+  void auditLedgers() {
+    ledgers.parallelStream().forEach(LedgerClients::auditTables);
+  }
+
   private void startClients(List<URI> catalogs) {
     for (TableClients table : listWriters()) {
       // The other queries divide the wide rows into files that are too small for direct I/O.
@@ -238,6 +288,26 @@ public final class LoadDriver implements AutoCloseable {
     startLoop(1000, random -> choosePathTable(random).expireVersions());
     startLoop(1000, random -> chooseTable(random).collectGarbage());
     startLoop(1000, random -> chooseTable(random).collectGarbage());
+  }
+
+  private void startLedgerClients(List<URI> catalogs) {
+    for (LedgerClients ledger : ledgers) {
+      boolean changesColumns = ledger.equals(ledgers.get(0));
+      startLoop(
+          50,
+          random -> {
+            if (changesColumns) {
+              ledger.changeColumns(random);
+            } else {
+              ledger.changeRows(random, () -> isStopping);
+            }
+            if (changesColumns || random.nextInt(3) == 0) {
+              ledger.awaitCompaction(() -> isStopping);
+            }
+          });
+      startLoop(1000, random -> ledger.updateNextReport());
+      startLoop(400, random -> ledger.readTable(random, catalogs));
+    }
   }
 
   private JobSpecification specifyJob(

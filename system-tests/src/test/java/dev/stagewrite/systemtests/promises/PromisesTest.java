@@ -10,7 +10,9 @@ import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.store.s3.FaultSettings;
+import dev.stagewrite.systemtests.promises.LedgerClients.Mechanism;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,22 +28,33 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Checks the history of {@link LoadDriver} on real processes that are killed, paused and lose a
- * disk. For a longer run, set {@code -Dstagewrite.rounds} (each round has every fault once, in
- * random order, and the load includes large jobs) and {@code -Dstagewrite.seed}. {@code
- * -Dstagewrite.tls} turns on TLS.
+ * Checks the history of {@link LoadDriver} on real processes that are killed, paused, drained and
+ * lose a disk. For a longer run, set {@code -Dstagewrite.rounds} (each round has every fault once,
+ * in random order, and the load includes large jobs) and {@code -Dstagewrite.seed}. {@code
+ * -Dstagewrite.tls} turns on TLS, and {@code -Dstagewrite.partitions} cuts nodes off.
  */
 class PromisesTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(4);
+
+  /** Exceeds the time after which a silent node counts as lost. */
+  private static final Duration MINIMUM_PARTITION_DURATION = Duration.ofSeconds(6);
+
   private final long seed = Long.getLong("stagewrite.seed", 1);
   private final int roundCount = Integer.getInteger("stagewrite.rounds", 0);
+  private final boolean hasLargeJobs =
+      roundCount > 0 && !Boolean.getBoolean("stagewrite.no-large-jobs");
+  private final Duration faultPeriod =
+      Duration.ofMinutes(Integer.getInteger("stagewrite.minutes", Integer.MAX_VALUE));
+  private final boolean hasPartitions = Boolean.getBoolean("stagewrite.partitions");
   private final Random random = new Random(seed);
   private final Set<Node> killedNodes = new HashSet<>();
   private LocalCluster cluster;
@@ -54,7 +67,14 @@ class PromisesTest {
     WIPE_STORE,
     KILL_ONE_OF_EACH,
     PAUSE_ALL_STORES,
-    KILL_ALL
+    KILL_ALL,
+    DRAIN_ONE_OF_EACH,
+    WIPE_WORKER,
+    ROLL_BACK_STORE,
+    ROLL_BACK_WORKER,
+    CUT_OFF_STORE,
+    CUT_OFF_COORDINATOR,
+    CUT_OFF_WORKER
   }
 
   @Test
@@ -62,6 +82,9 @@ class PromisesTest {
   void historyKeepsEveryPromiseUnderFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Path historyFile = directory.resolve("history.jsonl");
+    if (hasPartitions) {
+      NetworkPartition.prepareNamespace();
+    }
     ClusterSize size = new ClusterSize(3, 2, 3, 2);
     try (TestCatalog catalog = new TestCatalog(Location.parse("s3://warehouse/lake"));
         LocalCluster processes =
@@ -69,16 +92,28 @@ class PromisesTest {
       cluster = processes;
       restoreCluster();
       try (LoadDriver load =
-          new LoadDriver(cluster.getVariables(), historyFile, seed, roundCount > 0)) {
+          new LoadDriver(cluster.getVariables(), historyFile, seed, hasLargeJobs)) {
         driver = load;
+        Instant endTime = Instant.now().plus(faultPeriod);
         for (Fault fault : chooseFaults()) {
+          if (Instant.now().isAfter(endTime)) {
+            break;
+          }
           System.out.printf(
               "%s %s commitCount=%d%n", Instant.now(), fault, driver.getCommitCount());
           injectFault(fault);
           restoreCluster();
         }
         awaitCommits();
+        awaitMechanisms(
+            Set.of(
+                Mechanism.MERGED_EXCHANGE,
+                Mechanism.INCREMENTAL_REFRESH,
+                Mechanism.DELETION_VECTOR));
         driver.finishLoad();
+        // Maintenance visits a table every 30 seconds and yields to jobs, so it may not have run.
+        awaitMechanisms(Set.of(Mechanism.values()));
+        driver.auditLedgers();
       }
     }
     List<Event> events = History.readEvents(historyFile);
@@ -105,6 +140,7 @@ class PromisesTest {
   private List<Fault> chooseFaults() {
     List<Fault> faults = new ArrayList<>();
     Collections.nCopies(roundCount, List.of(Fault.values())).forEach(faults::addAll);
+    faults.removeIf(fault -> !hasPartitions && fault.name().startsWith("CUT_OFF"));
     if (faults.isEmpty()) {
       faults.addAll(
           List.of(
@@ -138,13 +174,52 @@ class PromisesTest {
       case PAUSE_STORE -> pauseNodes(List.of(store), this::awaitCommits);
       case PAUSE_ALL_STORES ->
           pauseNodes(cluster.getNodes("store"), () -> Sleeper.SYSTEM.sleep(Duration.ofSeconds(6)));
-      case WIPE_STORE -> {
-        killNodes(List.of(store));
-        Files.move(
-            Path.of(store.dataDirectory()),
-            Path.of(store.dataDirectory() + "-lost-" + UUID.randomUUID()));
+      case DRAIN_ONE_OF_EACH -> {
+        stopNodes(List.of(store, coordinator, worker), ProcessHandle::destroy);
         awaitCommits();
       }
+      case WIPE_STORE -> wipeNode(store);
+      case WIPE_WORKER -> wipeNode(worker);
+      case ROLL_BACK_STORE -> rollBackNode(store);
+      case ROLL_BACK_WORKER -> rollBackNode(worker);
+      case CUT_OFF_STORE -> cutOffNode(store);
+      case CUT_OFF_COORDINATOR -> cutOffNode(coordinator);
+      case CUT_OFF_WORKER -> cutOffNode(worker);
+    }
+  }
+
+  private void wipeNode(Node node) throws IOException {
+    killNodes(List.of(node));
+    removeDirectory(node);
+    awaitCommits();
+  }
+
+  /** The children of a killed worker can still use its directory, so it is renamed first. */
+  private static void removeDirectory(Node node) throws IOException {
+    ScratchDirectory.deleteRecursively(
+        Files.move(
+            Path.of(node.dataDirectory()),
+            Path.of(node.dataDirectory() + "-lost-" + UUID.randomUUID())));
+  }
+
+  /** Replaces the node's directory by a copy from before some commits. */
+  private void rollBackNode(Node node) throws Exception {
+    String copy = node.dataDirectory() + "-old";
+    List<ProcessHandle> processes =
+        Stream.concat(Stream.of(getProcess(node)), getProcess(node).descendants()).toList();
+    pauseProcesses(
+        processes, () -> Commands.runCommand("", "cp", "-a", node.dataDirectory(), copy));
+    awaitCommits();
+    killNodes(List.of(node));
+    removeDirectory(node);
+    Files.move(Path.of(copy), Path.of(node.dataDirectory()));
+  }
+
+  private void cutOffNode(Node node) {
+    NetworkPartition partition = new NetworkPartition(getProcess(node));
+    try (partition) {
+      Sleeper.SYSTEM.sleep(MINIMUM_PARTITION_DURATION);
+      awaitCommits();
     }
   }
 
@@ -166,28 +241,35 @@ class PromisesTest {
   }
 
   private void killNodes(List<Node> nodes) {
+    stopNodes(nodes, ProcessHandle::destroyForcibly);
+  }
+
+  private void stopNodes(List<Node> nodes, Consumer<ProcessHandle> sendSignal) {
     List<ProcessHandle> processes = nodes.stream().map(PromisesTest::getProcess).toList();
     killedNodes.addAll(nodes);
-    processes.forEach(ProcessHandle::destroyForcibly);
+    processes.forEach(sendSignal);
     processes.forEach(process -> process.onExit().join());
   }
 
-  private static void pauseNodes(List<Node> nodes, Runnable action) throws Exception {
+  private static void pauseNodes(List<Node> nodes, Runnable action) {
+    pauseProcesses(nodes.stream().map(PromisesTest::getProcess).toList(), action);
+  }
+
+  private static void pauseProcesses(List<ProcessHandle> processes, Runnable action) {
     try {
-      sendSignal("STOP", nodes);
+      sendSignal("STOP", processes);
       action.run();
     } finally {
-      sendSignal("CONT", nodes);
+      sendSignal("CONT", processes);
     }
   }
 
-  private static void sendSignal(String signal, List<Node> nodes) throws Exception {
+  private static void sendSignal(String signal, List<ProcessHandle> processes) {
     String pids =
-        nodes.stream()
-            .map(node -> String.valueOf(getProcess(node).pid()))
+        processes.stream()
+            .map(process -> String.valueOf(process.pid()))
             .collect(Collectors.joining(" "));
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().waitFor())
-        .isZero();
+    Commands.runCommand("", "sh", "-c", "kill -" + signal + " " + pids);
   }
 
   /**
@@ -217,6 +299,18 @@ class PromisesTest {
                   0,
                   0.01,
                   0));
+    }
+  }
+
+  private void awaitMechanisms(Set<Mechanism> expected) {
+    long startNanos = System.nanoTime();
+    while (!driver.findObservedMechanisms().containsAll(expected)) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as(
+              "time until the load has used %s; it has used %s",
+              expected, driver.findObservedMechanisms())
+          .isLessThan(PROGRESS_TIMEOUT);
+      Sleeper.SYSTEM.sleep(TableClients.RETRY_DELAY);
     }
   }
 

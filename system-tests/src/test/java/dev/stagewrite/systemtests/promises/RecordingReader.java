@@ -63,8 +63,8 @@ final class RecordingReader {
   private final HttpClient client;
 
   /**
-   * Every read fetches every file, but equal bytes are decoded once. The key is their SHA-256, and
-   * their deletion vectors.
+   * Every read fetches every file, but equal bytes are decoded once. The key is the schema id,
+   * their SHA-256, and their deletion vectors.
    */
   private final Map<String, Map<RowGroup, RowDigest>> decodedFiles = new ConcurrentHashMap<>();
 
@@ -177,7 +177,7 @@ final class RecordingReader {
           .getEnvironment()
           .parallelism()
           .limitTo(4)
-          .map(tasks, task -> readFile(task, metadata.schema()))
+          .map(tasks, task -> readFile(task, metadata.schemasById().get(snapshot.schemaId())))
           .forEach(
               groups ->
                   groups.forEach((group, digest) -> rows.merge(group, digest, RowDigest::addRows)));
@@ -238,7 +238,8 @@ final class RecordingReader {
           .forEach(deletedPositions::add);
     }
     return decodedFiles.computeIfAbsent(
-        Digests.computeSha256(content)
+        schema.schemaId()
+            + Digests.computeSha256(content)
             + Digests.computeSha256(deletedPositions.toString().getBytes(UTF_8)),
         key -> {
           Map<RowGroup, RowDigest> groups = new HashMap<>();
@@ -260,19 +261,26 @@ final class RecordingReader {
               if (deletedPositions.contains(position++)) {
                 continue;
               }
-              groups.merge(
-                  RowGroup.of(
-                      (String) row.getField("job"),
-                      (Long) row.getField("region"),
-                      (Long) row.getField("item")),
-                  RowDigest.ofRow(IntStream.range(0, row.size()).mapToObj(row::get).toArray()),
-                  RowDigest::addRows);
+              Map.Entry<RowGroup, RowDigest> digest = digestRecord(row);
+              groups.merge(digest.getKey(), digest.getValue(), RowDigest::addRows);
             }
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
           return groups;
         });
+  }
+
+  private Map.Entry<RowGroup, RowDigest> digestRecord(Record row) {
+    if (getName().startsWith(LedgerClients.NAME_PREFIX)) {
+      return LedgerModel.digestRecord(row);
+    }
+    return Map.entry(
+        RowGroup.of(
+            (String) row.getField("job"),
+            (Long) row.getField("region"),
+            (Long) row.getField("item")),
+        RowDigest.ofRow(IntStream.range(0, row.size()).mapToObj(row::get).toArray()));
   }
 
   private Optional<TableMetadata> loadFromPointer() {

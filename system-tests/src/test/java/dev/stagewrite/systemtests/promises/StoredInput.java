@@ -2,6 +2,7 @@ package dev.stagewrite.systemtests.promises;
 
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class StoredInput {
   private final Location root;
   private final Dataset dataset;
   private final Payload firstFile;
+  private final byte[] emptyFile;
 
   /** Uploads all files but the first. */
   StoredInput(Environment environment, Location root, Dataset dataset)
@@ -32,6 +34,7 @@ final class StoredInput {
     this.root = root;
     this.dataset = dataset;
     List<Payload> files = encodeFiles(dataset);
+    emptyFile = encodeFiles(List.of(List.of())).get(0);
     firstFile = files.get(0);
     environment
         .parallelism()
@@ -43,12 +46,17 @@ final class StoredInput {
   }
 
   static List<Payload> encodeFiles(Dataset dataset) throws IOException, SQLException {
-    List<Payload> files = new ArrayList<>();
+    return encodeFiles(dataset.getFiles()).stream().map(Payload::of).toList();
+  }
+
+  private static List<byte[]> encodeFiles(List<List<InputRow>> rowsByFile)
+      throws IOException, SQLException {
+    List<byte[]> files = new ArrayList<>();
     Path path = Files.createTempFile("promises-input", ".parquet");
     try (DuckDBConnection connection =
             DriverManager.getConnection("jdbc:duckdb:").unwrap(DuckDBConnection.class);
         Statement statement = connection.createStatement()) {
-      for (List<InputRow> rows : dataset.getFiles()) {
+      for (List<InputRow> rows : rowsByFile) {
         statement.execute(
             "CREATE OR REPLACE TABLE events (id BIGINT, region BIGINT, shipment VARCHAR, payload VARCHAR)");
         try (DuckDBAppender appender = connection.createAppender("events")) {
@@ -63,7 +71,7 @@ final class StoredInput {
                 + "' (ROW_GROUP_SIZE "
                 + Dataset.ROWS_PER_ROW_GROUP
                 + ")");
-        files.add(Payload.of(Files.readAllBytes(path)));
+        files.add(Files.readAllBytes(path));
       }
     } finally {
       Files.delete(path);
@@ -94,8 +102,18 @@ final class StoredInput {
     return uploadFile(getExtraFile(jobId), firstFile);
   }
 
-  boolean deleteExtraFile(String jobId) {
-    return environment.store().deleteObjects(List.of(getExtraFile(jobId))).isEmpty();
+  /**
+   * Replaces the extra file by one without rows, and returns whether this call did so. If the file
+   * were deleted, a paused store could apply a timed-out upload later, and bring its rows back.
+   */
+  boolean emptyExtraFile(String jobId) {
+    Location location = getExtraFile(jobId);
+    StoredObject current = environment.store().getObject(location).orElseThrow();
+    return current.content().length != emptyFile.length
+        && environment
+            .store()
+            .putObject(location, Payload.of(emptyFile), WriteCondition.ifUnchanged(current.etag()))
+            .isPresent();
   }
 
   private Location getExtraFile(String jobId) {

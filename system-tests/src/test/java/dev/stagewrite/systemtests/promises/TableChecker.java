@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
  * in version order.
  */
 final class TableChecker {
-  private static final Set<ErrorCode> TRANSIENT_CODES =
+  static final Set<ErrorCode> TRANSIENT_CODES =
       Set.of(ErrorCode.STORE_UNAVAILABLE, ErrorCode.OUTCOME_UNKNOWN);
   private final List<Event> events;
   private final List<Event.Call> calls;
@@ -430,7 +430,7 @@ final class TableChecker {
   }
 
   private <T> List<T> selectEvents(Class<T> type) {
-    return events.stream().filter(type::isInstance).map(type::cast).toList();
+    return Event.selectEvents(events, type);
   }
 
   private void addViolation(Promise promise, String description) {

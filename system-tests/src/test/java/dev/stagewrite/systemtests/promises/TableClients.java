@@ -166,7 +166,7 @@ final class TableClients {
   private Event.Call stageAndRestartJob(JobSpecification job) {
     awaitInputChange(Event.Operation.UPLOAD_INPUT, job, input::uploadExtraFile);
     submitJob(job, Event.Operation.STAGE);
-    awaitInputChange(Event.Operation.DELETE_INPUT, job, input::deleteExtraFile);
+    awaitInputChange(Event.Operation.REPLACE_INPUT, job, input::emptyExtraFile);
     return restartJob(job);
   }
 

@@ -13,6 +13,8 @@ record Violation(Promise promise, String description) {
     CATALOG_FRESHNESS,
     RETENTION,
     CHECKS,
+    STATEMENT_ROWS,
+    REPORT_ROWS,
     COMPLETION,
     RECLAMATION,
     DOCUMENTED_ERRORS

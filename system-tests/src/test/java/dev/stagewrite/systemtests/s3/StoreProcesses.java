@@ -36,6 +36,8 @@ final class StoreProcesses implements AutoCloseable {
   private final Map<Integer, Process> processes = new HashMap<>();
   private final List<Link> links = new ArrayList<>();
 
+  private List<String> commandPrefix = List.of();
+
   private record Link(int source, int target, TcpProxy proxy) {}
 
   StoreProcesses(Path root, int nodeCount) throws IOException {
@@ -70,6 +72,24 @@ final class StoreProcesses implements AutoCloseable {
         .toList();
   }
 
+  /** Starts later nodes through a program that executes its arguments. */
+  void setCommandPrefix(List<String> prefix) {
+    commandPrefix = prefix;
+  }
+
+  /** Sets the soft limit on open files of a running node. */
+  void setDescriptorLimit(int node, int limit) throws IOException, InterruptedException {
+    runCommand("prlimit", "--pid=" + processes.get(node).pid(), "--nofile=" + limit + ":");
+  }
+
+  String readLog(int node) throws IOException {
+    return Files.readString(getLog(node));
+  }
+
+  private Path getLog(int node) {
+    return root.resolve("store-" + node + ".log");
+  }
+
   void startNode(int node) throws IOException {
     if (processes.containsKey(node)) {
       return;
@@ -92,12 +112,12 @@ final class StoreProcesses implements AutoCloseable {
                 "--peers=" + peers,
                 "--node-index=" + node),
             InProcessStore.CREDENTIALS);
+    builder.command(Stream.concat(commandPrefix.stream(), builder.command().stream()).toList());
     processes.put(
         node,
         builder
             .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(root.resolve("store-" + node + ".log").toFile()))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLog(node).toFile()))
             .start());
   }
 

@@ -33,6 +33,7 @@ public final class CsvRowReader implements RowReader {
   private final TextFormat format;
   private final CsvLayout layout;
   private final Map<String, Integer> cellsByName = new HashMap<>();
+  private final List<List<ValueFormat>> valueFormats;
   private final Field[] fields;
 
   /** The cells below no name that are no column, because the sample has no value in them. */
@@ -61,7 +62,7 @@ public final class CsvRowReader implements RowReader {
         IntStream.range(0, names.size())
             .filter(cell -> !plannedNames.contains(names.get(cell)))
             .toArray();
-    List<List<ValueFormat>> valueFormats =
+    valueFormats =
         dialect == null
             ? detectValueFormats(columns)
             : columns.stream()
@@ -75,6 +76,18 @@ public final class CsvRowReader implements RowReader {
     Arrays.setAll(fields, index -> createField(columns.get(index), valueFormats.get(index)));
     rows = new CsvRows(file, layout);
     record = rows.getRecord();
+  }
+
+  /**
+   * Returns whether {@code file} has the same dialect in two formats of equal columns. One may
+   * state the dialect that the other leaves to the file's head.
+   */
+  public static boolean hasSameDialect(TextFile file, TextFormat first, TextFormat second) {
+    try (CsvRowReader firstReader = new CsvRowReader(file, first, first.columns());
+        CsvRowReader secondReader = new CsvRowReader(file, second, second.columns())) {
+      return firstReader.layout.equals(secondReader.layout)
+          && firstReader.valueFormats.equals(secondReader.valueFormats);
+    }
   }
 
   private int getCell(Column column) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.stagewrite.input.text.RecordBuffer;
 import dev.stagewrite.input.text.TextFile;
 import java.io.IOException;
@@ -14,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  * holds the line feed before it.
  */
 public final class JsonLines implements AutoCloseable {
-  private static final JsonFactory FACTORY = new JsonFactory();
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(RecordBuffer.MAXIMUM_RECORD_BYTES)
+                  .build())
+          .build();
 
   private final RecordBuffer buffer;
   private final long endOffset;

@@ -114,7 +114,10 @@ final class JsonShape {
     boolean keepsErrorRows = file.getOptions().findErrorColumn().isPresent();
     LongPredicate isSampled = sampler.createRowFilter(file.getInputFile());
     try (JsonLines lines = new JsonLines(file)) {
-      while (lines.readLine() && isSampled.test(lines.getOffset())) {
+      // Too many keys refuse the input, and each further new key is slow to parse.
+      while (!rows.kinds.contains(Kind.OTHER)
+          && lines.readLine()
+          && isSampled.test(lines.getOffset())) {
         // The start of a truncated line must not add a key or a kind of value.
         if (keepsErrorRows && lines.parseObject(JsonParser::skipChildren) != null) {
           continue;

@@ -1,0 +1,210 @@
+package dev.stagewrite.core.commit;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.Fragment;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.TableUpgrader;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.ManifestDescriptor;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes and checks the files of the version that a job would publish on a base. Nothing references
+ * them until {@link Committer} moves the pointer. Thread-safe.
+ */
+final class CandidateWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CandidateWriter.class);
+
+  /** Files are checked again after this time for each file, so that this costs a fixed share. */
+  private static final long CHECK_AGE_MILLIS_PER_FILE = 100;
+
+  private static final long MAXIMUM_CHECK_AGE_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  private final Job job;
+  private final Table table;
+  private final TableChange change;
+  private final FragmentCollector collector;
+  private final CommitChecks commitChecks;
+  private final AtomicBoolean hasPublishedBatch = new AtomicBoolean();
+
+  /** No check of a file is older. */
+  private volatile long oldestCheckMillis;
+
+  private volatile @Nullable String contentDigest;
+  private volatile @Nullable AddedManifests statedManifests;
+
+  CandidateWriter(Job job, FragmentCollector collector, CommitChecks commitChecks) {
+    this.job = job;
+    this.table = job.getTable();
+    this.change = TableChange.of(job);
+    this.collector = collector;
+    this.commitChecks = commitChecks;
+    this.oldestCheckMillis = table.getEnvironment().clock().millis();
+  }
+
+  void setContentDigest(String digest) {
+    contentDigest = digest;
+  }
+
+  /**
+   * Called before {@code fragment} is registered. No file is checked before that, so the time of
+   * earlier stages does not count toward the age of the checks.
+   */
+  void startCheckAge(Fragment fragment) {
+    if (job.getPlan().isPublished(fragment.batchIndex())
+        && !hasPublishedBatch.getAndSet(true)
+        && collector.getTotals().fileCount() == 0) {
+      oldestCheckMillis = table.getEnvironment().clock().millis();
+    }
+  }
+
+  /** Makes the next candidate use a new snapshot id, and new copies of the job's manifests. */
+  void discardStatedManifests() {
+    statedManifests = null;
+  }
+
+  /** Sends the writes and file checks that the collector has left to the commit. */
+  void sendPendingRequests() {
+    StagingReader.getSmallRequestParallelism(job)
+        .forEach(collector.getPendingRequests(), Runnable::run);
+  }
+
+  VersionChecker.Proposal proposeVersion(List<RangeRecord> ranges, CommitBase base) {
+    if (job.getPlan().mode().isRewrite()) {
+      checkConflicts(ranges, base, job.getPlan().baseVersion());
+    }
+    VersionBuilder.Candidate candidate = buildTrialVersion(ranges, base);
+    StagingReader.getSmallRequestParallelism(job).forEach(listRequests(candidate), Runnable::run);
+    return writeProposal(candidate, base);
+  }
+
+  /** Returns once the store has acknowledged every file that the candidate references. */
+  VersionBuilder.Candidate writeCandidate(
+      List<RangeRecord> ranges, CommitBase base, long baseVersion, PhaseTimer timer) {
+    timer.endPhase("read");
+    checkConflicts(ranges, base, baseVersion);
+    VersionBuilder.Candidate candidate =
+        VersionBuilder.buildVersion(job, ranges, chooseManifests(ranges), base, contentDigest);
+    List<Runnable> requests = listRequests(candidate);
+    TableHead head = base.head();
+    if (head != null && !head.hasPointerRecord()) {
+      requests.add(() -> table.ensurePointerRecord(head));
+    }
+    timer.endPhase("build");
+    StagingReader.getSmallRequestParallelism(job).forEach(requests, Runnable::run);
+    timer.addField("requestCount", requests.size());
+    timer.endPhase("write");
+    List<String> checks = commitChecks.listChecks(head);
+    if (!checks.isEmpty()) {
+      commitChecks.runChecks(writeProposal(candidate, base), checks);
+      timer.endPhase("check");
+    }
+    if (head != null) {
+      TableUpgrader.prepareFirstUpdate(table, head);
+    }
+    repeatOldFileChecks(ranges, timer);
+    new StagedFileChecker(job).checkVectors(ranges);
+    if (!change.guardsProperties()
+        && !commitChecks.listChecks(table.findHead().orElse(null)).equals(checks)) {
+      throw StagewriteException.of(
+          ErrorCode.OBJECT_CHANGED,
+          "The stored checks of table %s changed during the commit of job '%s'",
+          table.getLocation(),
+          job.getId());
+    }
+    return candidate;
+  }
+
+  /** Encodes a commit of the real size and discards it. */
+  void warmUpEncoding(CommitBase base) {
+    ManifestDescriptor manifest =
+        new ManifestEncoder(job, job.getSpec(), null).finishManifest(new HashMap<>());
+    List<RangeRecord> ranges =
+        Collections.nCopies(
+            collector.countRanges(),
+            new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of(), List.of()));
+    VersionBuilder.Candidate candidate = buildTrialVersion(ranges, base);
+    int sizeBytes =
+        candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
+    LOGGER.debug(
+        "job={} would commit now with {} requests and {} bytes of metadata",
+        job.getId(),
+        listRequests(candidate).size(),
+        sizeBytes);
+    JobState.FORMAT.encodeRecord(base.openState().state().toCommitting(candidate.update()));
+  }
+
+  /** A catalog table has no metadata file of the candidate, and cleanup can delete any other's. */
+  private VersionChecker.Proposal writeProposal(
+      VersionBuilder.Candidate candidate, CommitBase base) {
+    Location file =
+        table.getLayout().getProposal(job.getId(), table.getEnvironment().generateUuid());
+    table.writeFile(file, candidate.metadataEncoder().apply(file));
+    return new VersionChecker.Proposal(file, base.getVersion());
+  }
+
+  private VersionBuilder.Candidate buildTrialVersion(List<RangeRecord> ranges, CommitBase base) {
+    return VersionBuilder.buildVersion(
+        job, ranges, AddedManifests.inheritId(job, ranges), base, contentDigest);
+  }
+
+  private List<Runnable> listRequests(VersionBuilder.Candidate candidate) {
+    List<Runnable> requests = new ArrayList<>();
+    candidate
+        .files()
+        .forEach(
+            (location, encoder) -> requests.add(() -> table.writeFile(location, encoder.get())));
+    requests.addAll(collector.getPendingRequests());
+    return requests;
+  }
+
+  /** The copies for a catalog are written once, so that a retry after a rival's commit is short. */
+  private AddedManifests chooseManifests(List<RangeRecord> ranges) {
+    if (change.inheritsSnapshotIds()) {
+      return AddedManifests.inheritId(job, ranges);
+    }
+    AddedManifests manifests = statedManifests;
+    if (manifests == null) {
+      sendPendingRequests();
+      manifests = AddedManifests.inheritId(job, ranges).writeStatedIds(job);
+      statedManifests = manifests;
+    }
+    return manifests;
+  }
+
+  /** Another engine's orphan cleaner can delete a staged file at any time before the commit. */
+  private void repeatOldFileChecks(List<RangeRecord> ranges, PhaseTimer timer) {
+    long nowMillis = table.getEnvironment().clock().millis();
+    long fileCount = collector.getTotals().fileCount();
+    if (fileCount > 0
+        && nowMillis - oldestCheckMillis
+            > Math.min(MAXIMUM_CHECK_AGE_MILLIS, fileCount * CHECK_AGE_MILLIS_PER_FILE)) {
+      StagedFileChecker fileChecker = new StagedFileChecker(job);
+      ranges.forEach(range -> range.manifests().forEach(fileChecker::addAdoptedManifest));
+      fileChecker.checkAdoptedFiles();
+      oldestCheckMillis = nowMillis;
+      timer.endPhase("recheck");
+    }
+  }
+
+  private void checkConflicts(List<RangeRecord> ranges, CommitBase base, long baseVersion) {
+    if (job.getPlan().mode() == WriteMode.UPSERT && base.getVersion() != baseVersion) {
+      // The conflict check reads the key bounds from the job's own manifests.
+      sendPendingRequests();
+    }
+    new ConflictChecker(job, ranges, base).checkData(baseVersion);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.stagewrite.core.storage;
+
+import dev.stagewrite.core.Sleeper;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Spaces the requests of all threads to an endpoint that has refused one for overload. A refusal
+ * doubles the interval and an accepted request shortens it by an eighth, so that about one request
+ * in six is refused, however many threads wait (journal/store-overload.md). Thread-safe.
+ */
+final class RequestPacer {
+  private static final long INITIAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAXIMUM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Pacing ends after this time without a refusal. */
+  private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final LongSupplier nanoClock;
+  private final Sleeper sleeper;
+  private final RandomGenerator random;
+
+  /** Held by the thread that is next. */
+  private final ReentrantLock queue = new ReentrantLock(true);
+
+  private volatile long intervalNanos;
+  private volatile long increasedAtNanos;
+  private volatile long startedAtNanos;
+
+  RequestPacer(LongSupplier nanoClock, Sleeper sleeper, RandomGenerator random) {
+    this.nanoClock = nanoClock;
+    this.sleeper = sleeper;
+    this.random = random;
+    increasedAtNanos = nanoClock.getAsLong() - EXPIRY_NANOS;
+  }
+
+  boolean isActive() {
+    return intervalNanos > 0 && nanoClock.getAsLong() - increasedAtNanos < EXPIRY_NANOS;
+  }
+
+  /** Returns when the calling thread may send its request. Threads return in order of arrival. */
+  void waitForPermit() throws InterruptedException {
+    if (!isActive()) {
+      return;
+    }
+    queue.lockInterruptibly();
+    try {
+      if (isActive()) {
+        long jitteredNanos = (long) (intervalNanos * random.nextDouble(0.5, 1.5));
+        long delayNanos = startedAtNanos + jitteredNanos - nanoClock.getAsLong();
+        if (delayNanos > 0) {
+          sleeper.sleep(Duration.ofNanos(delayNanos));
+        }
+        startedAtNanos = nanoClock.getAsLong();
+      }
+    } finally {
+      queue.unlock();
+    }
+  }
+
+  /**
+   * Records the refusal of a request that was sent at {@code sentAtNanos}, and returns whether it
+   * starts the pacing. Requests that were sent before the last increase do not cause another.
+   */
+  synchronized boolean recordRefusal(long sentAtNanos) {
+    boolean wasActive = isActive();
+    if (!wasActive) {
+      startedAtNanos = nanoClock.getAsLong();
+    } else if (sentAtNanos - increasedAtNanos < 0) {
+      return false;
+    }
+    intervalNanos =
+        wasActive ? Math.min(MAXIMUM_INTERVAL_NANOS, 2 * intervalNanos) : INITIAL_INTERVAL_NANOS;
+    increasedAtNanos = nanoClock.getAsLong();
+    return !wasActive;
+  }
+
+  void recordAcceptance() {
+    if (isActive()) {
+      synchronized (this) {
+        intervalNanos -= intervalNanos / 8;
+      }
+    }
+  }
+}
