@@ -3,7 +3,6 @@
 import json
 import math
 import re
-import socket
 import subprocess
 
 import pytest
@@ -14,7 +13,7 @@ from local_pods import LocalPods
 
 CHART_DIRECTORY = PROJECT_DIRECTORY / "deploy/helm/stagewrite"
 FULL_VALUES = (
-    "store.enabled=true,worker.cores=1,coordinator.sqlPort=8101,"
+    "store.enabled=true,worker.cores=1,"
     "autoscaling.enabled=true,autoscaling.minReplicas=0,autoscaling.maxReplicas=8"
 )
 
@@ -52,22 +51,6 @@ def start_pods(pods):
     for pod in pods:
         pod.start_process()
     return pods
-
-
-def get_service_ports(server, namespace):
-    ports = server.get_object(namespace, "service/lake")["spec"]["ports"]
-    return {port["name"]: port["targetPort"] for port in ports}
-
-
-def negotiate_protocol(pod, port, host_name):
-    """Returns the ALPN protocol of a TLS connection whose certificate has host_name."""
-    context = pod.create_tls_context()
-    context.set_alpn_protocols(["h2"])
-    with (
-        socket.create_connection((pod.address, port), timeout=30) as connection,
-        context.wrap_socket(connection, server_hostname=host_name) as tls_connection,
-    ):
-        return tls_connection.selected_alpn_protocol()
 
 
 def test_chart_has_the_project_version():
@@ -127,14 +110,6 @@ def test_only_coordinators_mount_the_users_file(server):
     assert "team-users" not in json.dumps(get_pod("deployment/lake-worker"))
 
 
-def test_sql_port_is_closed_by_default(server):
-    install_chart(server, "defaults", "")
-
-    assert get_service_ports(server, "defaults") == {"http": 8100}
-    coordinator = server.get_object("defaults", "statefulset/lake-coordinator")
-    assert "--sql-port" not in json.dumps(coordinator["spec"])
-
-
 def test_store_node_rejoins_on_a_new_address(pods):
     nodes = start_pods(pods.create_pods("statefulset/lake-store"))
     wait_until(lambda: all(node.is_ready() for node in nodes))
@@ -148,9 +123,6 @@ def test_job_commits_while_workers_scale_from_zero_and_back(pods):
     coordinators = pods.create_pods("statefulset/lake-coordinator")
     nodes = start_pods(pods.create_pods("statefulset/lake-store") + coordinators)
     wait_until(lambda: all(node.is_ready() for node in nodes))
-    sql_port = get_service_ports(pods.server, "billing")["sql"]
-    for coordinator in coordinators:
-        assert negotiate_protocol(coordinator, sql_port, "lake.billing.svc") == "h2"
     variables = coordinators[0].variables
     autoscaler = pods.get_object("horizontalpodautoscaler/lake-worker")["spec"]
     metric = autoscaler["metrics"][0]["external"]

@@ -34,9 +34,6 @@ tls:
   secret: ""
 
 coordinator:
-  # The port of Arrow Flight SQL, for JDBC clients, such as 8101. 0 serves none. Its queries run in a further process,
-  # whose limit is --planning-memory (8GB), so raise the memory below by that much.
-  sqlPort: 0
   resources:
     requests: {cpu: "2", memory: 12Gi}
     limits: {memory: 12Gi}

@@ -1,5 +1,4 @@
 {{- $role := list . "coordinator" -}}
-{{- $sqlPort := .Values.coordinator.sqlPort -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {{- include "stagewrite.metadata" $role | nindent 2 }}
@@ -20,15 +19,8 @@ spec:
             {{- if .Values.usersSecret }}
             - --users=/etc/stagewrite/users/users.json
             {{- end }}
-            {{- if $sqlPort }}
-            - --sql-port={{ $sqlPort }}
-            {{- end }}
           args: {{ toJson .Values.coordinator.arguments }}
-          ports:
-            - {name: http, containerPort: 8100}
-            {{- if $sqlPort }}
-            - {name: sql, containerPort: {{ $sqlPort }}}
-            {{- end }}
+          ports: [{name: http, containerPort: 8100}]
           resources: {{ toJson .Values.coordinator.resources }}
 ---
 {{ include "stagewrite.headlessService" $role }}
@@ -42,8 +34,4 @@ metadata:
   name: {{ .Release.Name }}
 spec:
   selector: {{- include "stagewrite.selector" $role | nindent 4 }}
-  ports:
-    - {name: http, port: 8100}
-    {{- if $sqlPort }}
-    - {name: sql, port: {{ $sqlPort }}}
-    {{- end }}
+  ports: [{name: http, port: 8100}]
