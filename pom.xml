@@ -37,7 +37,7 @@
 
   <properties>
     <!-- The release version of every module and of the Python package. -->
-    <revision>0.4.0</revision>
+    <revision>0.5.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-07T00:00:00Z</project.build.outputTimestamp>

@@ -15,7 +15,7 @@
     <dependency>
       <groupId>dev.stagewrite</groupId>
       <artifactId>stagewrite-core</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <!-- Any Parquet writer that can set field ids will do. -->
     <dependency>
