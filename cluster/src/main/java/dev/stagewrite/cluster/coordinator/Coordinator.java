@@ -286,11 +286,19 @@ public final class Coordinator
     backend.close();
   }
 
+  /** Refuses a client's request unless this coordinator is known to be the active one. */
+  void checkActive() {
+    Role role = getRole();
+    if (role != Role.ACTIVE) {
+      throw new NotActiveException(name, role);
+    }
+  }
+
+  /** Also succeeds while a renewal of the lease is late, since the jobs then continue. */
   <T> T callManager(Function<JobManager, T> call) {
     JobManager current = manager;
-    Role role = getRole();
-    if (current == null || role != Role.ACTIVE) {
-      throw new NotActiveException(name, role);
+    if (current == null) {
+      throw new NotActiveException(name, Role.STANDBY);
     }
     return call.apply(current);
   }
@@ -385,11 +393,7 @@ public final class Coordinator
 
     @Override
     public JobRegistry getRegistry() {
-      JobManager current = manager;
-      if (current == null) {
-        throw new NotActiveException(name, Role.STANDBY);
-      }
-      return current.getRegistry();
+      return callManager(JobManager::getRegistry);
     }
   }
 

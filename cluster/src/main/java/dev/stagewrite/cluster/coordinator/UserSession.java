@@ -26,6 +26,7 @@ public final class UserSession implements JobService, SqlService {
   private final Coordinator coordinator;
   private final Environment environment;
   private final JobBackend backend;
+  private final JobService jobs = new PermittedJobs();
   private final SqlService statements;
 
   /** {@code environment} has the user's rights. */
@@ -36,7 +37,7 @@ public final class UserSession implements JobService, SqlService {
     this.statements =
         new StatementService(
             environment,
-            this,
+            jobs,
             isCancelled -> backend.createEvaluator(environment.getRights(), isCancelled),
             /* distributesQueries= */ true);
   }
@@ -53,39 +54,43 @@ public final class UserSession implements JobService, SqlService {
 
   @Override
   public JobProgress submitJob(JobSubmission submission) {
-    environment.checkWrite(submission.query().table());
-    return coordinator.submitJob(submission.withRights(getRights()));
+    coordinator.checkActive();
+    return jobs.submitJob(submission);
   }
 
   @Override
   public JobProgress awaitSubmission(SubmissionKey key) {
-    environment.checkRead(key.table());
-    return coordinator.awaitSubmission(key);
+    coordinator.checkActive();
+    return jobs.awaitSubmission(key);
   }
 
   @Override
   public JobProgress abortJob(JobKey key) {
-    environment.checkWrite(key.table());
-    return coordinator.abortJob(key);
+    coordinator.checkActive();
+    return jobs.abortJob(key);
   }
 
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
-    return coordinator.callManager(manager -> manager.explainQuery(request, getRights()));
+    coordinator.checkActive();
+    return jobs.explainQuery(request);
   }
 
   @Override
   public StatementResult submitStatement(SqlSubmission submission) {
-    return coordinator.callManager(manager -> statements.submitStatement(submission));
+    coordinator.checkActive();
+    return statements.submitStatement(submission);
   }
 
   /** Compares a request with the stored job that has its id. */
   public JobComparison compareJob(QueryRequest request) {
-    return coordinator.callManager(manager -> backend.compareJob(request, getRights()));
+    coordinator.checkActive();
+    return backend.compareJob(request, getRights());
   }
 
   /** Returns the profile of a running or stopped job. */
   public JobProfile getProfile(JobKey key) {
+    coordinator.checkActive();
     environment.checkRead(key.table());
     return coordinator.getProfile(key);
   }
@@ -104,5 +109,31 @@ public final class UserSession implements JobService, SqlService {
             .toList(),
         status.workers(),
         status.throughput());
+  }
+
+  /** Checks only the rights, so that a running statement outlasts a late renewal of the lease. */
+  private final class PermittedJobs implements JobService {
+    @Override
+    public JobProgress submitJob(JobSubmission submission) {
+      environment.checkWrite(submission.query().table());
+      return coordinator.submitJob(submission.withRights(getRights()));
+    }
+
+    @Override
+    public JobProgress awaitSubmission(SubmissionKey key) {
+      environment.checkRead(key.table());
+      return coordinator.awaitSubmission(key);
+    }
+
+    @Override
+    public JobProgress abortJob(JobKey key) {
+      environment.checkWrite(key.table());
+      return coordinator.abortJob(key);
+    }
+
+    @Override
+    public QueryExplanation explainQuery(QueryRequest request) {
+      return coordinator.callManager(manager -> manager.explainQuery(request, getRights()));
+    }
   }
 }

@@ -7,15 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.api.StageProfile;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.query.statement.SqlRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +51,34 @@ class CoordinatorFailoverTest {
   }
 
   @Test
+  void statementOutlastsLateRenewalOfLease() {
+    AtomicBoolean isLeaseBlocked = new AtomicBoolean();
+    Coordinator coordinator =
+        cluster.startCoordinator(
+            "_cluster",
+            (operation, location) ->
+                waitUntil(() -> !isLeaseBlocked.get() || !location.uri().endsWith("/lease")));
+    UploadGate uploads = new UploadGate(0);
+    cluster.startWorker(1, cluster.getEndpoints(), uploads);
+    SqlSubmission submission =
+        SqlSubmission.of(SqlRequest.of("late", "CREATE TABLE ns.t AS SELECT 1 AS a"));
+    cluster.createClient().submitStatement(submission);
+    waitUntil(() -> uploads.startedCount.get() > 0);
+
+    isLeaseBlocked.set(true);
+    waitUntil(() -> coordinator.getRole() == Coordinator.Role.DISCONNECTED);
+    // The statement polls its job four times a second.
+    Sleeper.SYSTEM.sleep(Duration.ofSeconds(1));
+    isLeaseBlocked.set(false);
+    uploads.limit = Integer.MAX_VALUE;
+
+    // A statement that had failed would be repeated, and find its job committed.
+    waitUntil(() -> cluster.getTable("ns/t").findHead().isPresent());
+    assertThat(cluster.createClient().runScript(submission, state -> {}).job().isAlreadyCommitted())
+        .isFalse();
+  }
+
+  @Test
   void standbyFinishesJobWithoutClientAndRedoesNoStagedBatch() {
     AtomicBoolean isCutOff = new AtomicBoolean();
     Coordinator first =
@@ -73,7 +104,7 @@ class CoordinatorFailoverTest {
     isCutOff.set(true);
     waitUntil(second::isActive);
     waitUntil(() -> first.getRole() == Coordinator.Role.DISCONNECTED);
-    assertThatThrownBy(() -> first.awaitProgress(submission.toKey()))
+    assertThatThrownBy(() -> first.openSession(null).awaitProgress(submission.toKey()))
         .isInstanceOf(NotActiveException.class);
     Set<String> rewrittenIndexes = ConcurrentHashMap.newKeySet();
     Job job = Job.load(cluster.getTable("result"), "job");

@@ -33,7 +33,8 @@ import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,7 +136,7 @@ public final class ClusterFixture implements AutoCloseable {
   }
 
   public Coordinator startCoordinator(String stateName, RequestHook hook) {
-    int port = findFreePort();
+    int port = reservePort();
     CoordinatorSettings settings =
         new CoordinatorSettings(
             createEnvironment(hook).store(),
@@ -182,8 +183,13 @@ public final class ClusterFixture implements AutoCloseable {
     return coordinator;
   }
 
-  private static int findFreePort() {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+  /** A bound socket that does not listen keeps the kernel from assigning its port to another. */
+  private int reservePort() {
+    Socket socket = new Socket();
+    resources.push(socket);
+    try {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       return socket.getLocalPort();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,6 +3,7 @@ package dev.stagewrite.store.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.PortReservation;
 import dev.stagewrite.store.backend.CachePolicy;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
@@ -32,8 +33,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +75,7 @@ final class TestCluster implements AutoCloseable {
 
   private final Path root;
   private final int nodeCount;
-  private final int basePort;
+  private final PortReservation ports;
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
   private final List<Link> links = new ArrayList<>();
   StorageSettings settings = SETTINGS;
@@ -85,7 +84,7 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path root, int nodeCount) throws IOException {
     this.root = root;
     this.nodeCount = nodeCount;
-    basePort = findFreePorts(2 * nodeCount * nodeCount);
+    ports = new PortReservation(2 * nodeCount * nodeCount);
     for (int source = 0; source < nodeCount; source++) {
       for (int target = 0; target < nodeCount; target++) {
         for (int offset = 0; source != target && offset < 2; offset++) {
@@ -100,25 +99,8 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the first of {@code count} free ports below the ephemeral range. */
-  private static int findFreePorts(int count) {
-    return new Random()
-        .ints(10_000, 20_000)
-        .filter(first -> IntStream.range(first, first + count).allMatch(TestCluster::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
   int getPort(int source, int target) {
-    return basePort + 2 * (source * nodeCount + target);
+    return ports.getFirstPort() + 2 * (source * nodeCount + target);
   }
 
   Topology getTopology(int node) {
@@ -444,6 +426,7 @@ final class TestCluster implements AutoCloseable {
     for (Link link : links) {
       link.proxy().close();
     }
+    ports.close();
   }
 
   /** Returns whether a body file exists and starts with {@code value}. */
