@@ -26,7 +26,7 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
   private static final Pattern CATALOG_PATTERN =
       Pattern.compile("(iceberg://[^/]+(?:/[^/]+){2,})/*");
   private static final Pattern S3_PATTERN =
-      Pattern.compile("s3[an]?://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9](?:/.*?)?)/*", Pattern.DOTALL);
+      Pattern.compile("s3[an]?://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9](?:/.*?)??)/*", Pattern.DOTALL);
   private static final Pattern SCHEME_PATTERN =
       Pattern.compile("[A-Za-z][A-Za-z0-9+.-]+:/.*", Pattern.DOTALL);
 
@@ -41,7 +41,10 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
     }
   }
 
-  /** Parses {@code s3://bucket/prefix}, a {@code file:} URI or a local path. */
+  /**
+   * Parses {@code s3://bucket/prefix}, a {@code file:} URI or a local path, and removes trailing
+   * slashes.
+   */
   public static Location parse(String text) {
     Matcher s3Matcher = S3_PATTERN.matcher(text);
     if (s3Matcher.matches()) {
@@ -99,6 +102,18 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
     return descendant.uri.startsWith(prefix)
         ? Optional.of(descendant.uri.substring(prefix.length()))
         : Optional.empty();
+  }
+
+  /** Returns the path of an object that a listing of this prefix returned. */
+  public String getListedPath(Location object) {
+    return relativize(object)
+        .orElseThrow(
+            () ->
+                StagewriteException.of(
+                    ErrorCode.FAILURE,
+                    "The listing of %s returned %s, which is not below that prefix",
+                    this,
+                    object));
   }
 
   /** Returns whether {@code other} is this location or lies below it. */

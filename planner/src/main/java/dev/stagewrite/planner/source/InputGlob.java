@@ -2,7 +2,10 @@ package dev.stagewrite.planner.source;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -47,6 +50,19 @@ final class InputGlob {
     }
   }
 
+  /** Returns {@code locations}, and the directory before the first wildcard of each glob. */
+  static Set<Location> listRoots(Collection<Location> locations) {
+    Set<Location> roots = new HashSet<>(locations);
+    for (Location location : locations) {
+      Matcher wildcard = WILDCARD_PATTERN.matcher(location.uri());
+      if (wildcard.find()) {
+        int pathStart = location.uri().lastIndexOf('/', wildcard.start()) + 1;
+        roots.add(Location.parse(location.uri().substring(0, pathStart)));
+      }
+    }
+    return roots;
+  }
+
   private static String toRegex(String glob) {
     StringBuilder regex = new StringBuilder();
     Matcher wildcard = WILDCARD_PATTERN.matcher(glob);
@@ -65,7 +81,7 @@ final class InputGlob {
       case '?' -> "[^/]";
       case '[' ->
           "(?!/)["
-              + wildcard.substring(1).replaceAll("[\\\\\\[&^]", "\\\\$0").replaceFirst("^!", "^");
+              + wildcard.substring(1).replaceAll("[\\\\\\[&]", "\\\\$0").replaceFirst("^!", "^");
       case '{' ->
           Stream.of(wildcard.substring(1, wildcard.length() - 1).split(",", -1))
               .map(InputGlob::toRegex)

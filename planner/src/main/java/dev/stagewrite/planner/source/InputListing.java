@@ -56,12 +56,12 @@ public final class InputListing {
         environment.parallelism().startTask(() -> ParallelListing.listObjects(environment, prefix));
     boolean areAncestorsReadable = TableDirectories.checkAncestors(environment, name, prefix);
     if (prefix.isLocal()) {
-      listLinks(name, prefix.toPath())
+      listLinks(name, prefix.toPath(), glob)
           .forEach(link -> TableDirectories.checkAncestors(environment, name, link));
     }
     Map<String, ObjectInfo> objectsByPath = new LinkedHashMap<>();
     for (ObjectInfo object : listing.get()) {
-      String path = prefix.relativize(object.location()).orElse("");
+      String path = prefix.getListedPath(object.location());
       if (glob == null || glob.mayAffectFiles(path)) {
         objectsByPath.put(path, object);
       }
@@ -114,14 +114,13 @@ public final class InputListing {
   private static Optional<FileListing.Problem> findCopy(
       String name, ObjectInfo object, String path, Map<String, ObjectInfo> objectsByPath) {
     for (String extension : EXTENSIONS) {
-      int start = path.lastIndexOf(extension);
+      int start = findLastExtension(path, extension);
       int end = start + extension.length();
       ObjectInfo original =
-          start > path.lastIndexOf('/') && end < path.length()
-              ? objectsByPath.get(path.substring(0, end))
-              : null;
-      if (original == null && path.endsWith(extension + ".zst")) {
-        original = objectsByPath.get(path.substring(0, end) + ".gz");
+          start >= 0 && end < path.length() ? objectsByPath.get(path.substring(0, end)) : null;
+      if (original == null && start >= 0 && path.substring(end).equalsIgnoreCase(".zst")) {
+        String stem = path.substring(0, end);
+        original = objectsByPath.getOrDefault(stem + ".gz", objectsByPath.get(stem + ".GZ"));
       }
       if (original != null && object.sizeBytes() > 0) {
         return Optional.of(
@@ -135,12 +134,23 @@ public final class InputListing {
     return Optional.empty();
   }
 
+  /** Returns the last index of {@code extension} in the name at the end of {@code path}, or -1. */
+  private static int findLastExtension(String path, String extension) {
+    int nameStart = path.lastIndexOf('/') + 1;
+    int index = path.lastIndexOf('.');
+    while (index >= nameStart
+        && !path.regionMatches(/* ignoreCase= */ true, index, extension, 0, extension.length())) {
+      index = path.lastIndexOf('.', index - 1);
+    }
+    return index >= nameStart ? index : -1;
+  }
+
   /**
    * Returns the links to directories below {@code root}, and one link to a file for each directory
    * of such targets. Refuses a link to a missing target, such as a volume that is not mounted,
    * which a listing omits.
    */
-  private static List<Location> listLinks(String name, Path root) {
+  private static List<Location> listLinks(String name, Path root, @Nullable InputGlob glob) {
     List<Location> links = new ArrayList<>();
     Set<Path> targetDirectories = new HashSet<>();
     try {
@@ -149,9 +159,18 @@ public final class InputListing {
           Set.of(FileVisitOption.FOLLOW_LINKS),
           Integer.MAX_VALUE,
           new SimpleFileVisitor<>() {
+            /** The target of a missing link may be a file or a directory. */
+            private boolean mayAffectFiles(Path path) {
+              String relativePath = root.relativize(path).toString();
+              return glob == null
+                  || glob.matchesPath(relativePath)
+                  || glob.mayAffectFiles(relativePath + "/");
+            }
+
             @Override
             public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
               if (!path.equals(root)
+                  && mayAffectFiles(path)
                   && Files.isSymbolicLink(path)
                   && !HIDDEN_PATTERN.matcher(root.relativize(path) + "/").find()) {
                 links.add(Location.of(path));
@@ -162,6 +181,9 @@ public final class InputListing {
             @Override
             public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
                 throws IOException {
+              if (!mayAffectFiles(path)) {
+                return FileVisitResult.CONTINUE;
+              }
               if (attributes.isSymbolicLink()
                   && !HIDDEN_PATTERN.matcher(root.relativize(path) + "/").find()) {
                 throw StagewriteException.ofInvalidInput(

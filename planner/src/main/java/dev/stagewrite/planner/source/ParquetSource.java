@@ -44,6 +44,7 @@ public final class ParquetSource implements InputSource {
   private final MergedSchema schema;
   private final int excludedFileCount;
   private final Set<Location> locations;
+  private final Set<Location> roots;
   private final Environment environment;
 
   /** By column name, the comparisons that run when a query first reads that column. */
@@ -82,6 +83,7 @@ public final class ParquetSource implements InputSource {
     excludedFileCount = directories.countFiles() - objects.size();
     this.name = name;
     this.locations = Set.copyOf(locations);
+    roots = InputGlob.listRoots(locations);
     this.environment = environment;
     FooterSummarizer summarizer = new FooterSummarizer(environment);
     List<DescribedFile> allFiles = summarizer.describeFiles(objects);
@@ -261,7 +263,7 @@ public final class ParquetSource implements InputSource {
                 .formatted(column.type(), text, file.file().location()));
       }
     } else if (file.rowCount() > 0
-        && HivePath.listPartitionNames(file.file().location(), locations)
+        && HivePath.listPartitionNames(file.file().location(), roots)
             .contains(SqlTypes.foldName(column.name()))) {
       ValueRange range = file.bounds().getRange(index);
       SqlType type = file.schema().fields().get(index).getType(SqlType.TIMESTAMP);

@@ -99,7 +99,7 @@ public final class TextSource implements InputSource {
       }
     }
     columns = List.copyOf(columnsByKey.values());
-    Set<Location> roots = Set.copyOf(locations);
+    Set<Location> roots = InputGlob.listRoots(locations);
     files =
         plainFiles.stream()
             .map(file -> addDirectoryValues(file, directories, columnsByKey, roots))
