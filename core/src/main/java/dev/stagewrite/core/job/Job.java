@@ -53,6 +53,9 @@ public final class Job {
   /** The largest integer that every JSON parser reads exactly. */
   private static final long GENERATION_BOUND = 1L << 53;
 
+  /** Release 0.4.0 wrote this version, and its open query jobs continue (rule 29). */
+  private static final int MINIMUM_QUERY_PLAN_VERSION = 3;
+
   private static final int CACHED_CHUNK_COUNT = 8;
   private static final Pattern GENERATION_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
   private final Table table;
@@ -105,7 +108,7 @@ public final class Job {
   }
 
   /**
-   * Refuses a query that an earlier release planned, because its plan can hold faults that were
+   * Refuses a query that a release before 0.4.0 planned, because its plan can hold faults that were
    * fixed since (rule 29). The rows of any other producer cannot be computed again, so it passes.
    */
   public void checkPlanVersion() {
@@ -117,7 +120,7 @@ public final class Job {
   }
 
   boolean hasOutdatedQuery() {
-    return planVersion < RecordFormat.VERSION
+    return planVersion < MINIMUM_QUERY_PLAN_VERSION
         && plan.producer().has("sql")
         && plan.producer().has("session");
   }

@@ -5,14 +5,14 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.table.WriterVersion;
 
-/** Completes the records of a table that only earlier releases have written (rule 28). */
+/** Completes the records of a table that only releases before 0.4.0 have written (rule 28). */
 public final class TableUpgrader {
   private TableUpgrader() {}
 
   /**
-   * Runs before an update of {@code head}, and sends no request if this release wrote that head. It
-   * creates the second copies of states that earlier releases omitted, and stores each ended state
-   * in the current format, so that their {@code repair} and {@code gc} refuse it. Idempotent.
+   * Runs before an update of {@code head}, and sends no request if a later release wrote that head.
+   * It creates the second copies of states that earlier releases omitted, and stores each ended
+   * state in the current format, so that their {@code repair} and {@code gc} refuse it. Idempotent.
    */
   public static void prepareFirstUpdate(Table table, TableHead head) {
     if (!WriterVersion.admitsEarlierReleases(head)) {

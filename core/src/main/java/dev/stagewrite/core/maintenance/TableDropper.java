@@ -191,9 +191,7 @@ public final class TableDropper {
         && store.headObject(layout.getPointerRecord(1)).isEmpty()) {
       lister.awaitFreshListings();
       // The drop of an earlier release leaves the metadata files that have a writer version.
-      if (listJobIds().isEmpty()
-          && streamMetadataValues()
-              .noneMatch(value -> value.endsWith(WriterVersion.POINTER_SUFFIX))) {
+      if (listJobIds().isEmpty() && streamMetadataValues().noneMatch(WriterVersion::hasVersion)) {
         throw StagewriteException.ofInvalidInput("No Stagewrite table at %s", table.getLocation());
       }
     }

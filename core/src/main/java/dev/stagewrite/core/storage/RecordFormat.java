@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * C covers the bytes of the value. Version 1 has no checksum.
  *
  * @param name identifies the type in messages and in the versions that a worker reports
- * @param version1Upgrade converts a value of version 1 in place; those of version 2 need no
+ * @param version1Upgrade converts a value of version 1 in place; those of later versions need no
  *     conversion
  */
 public record RecordFormat<T>(String name, Class<T> type, Consumer<ObjectNode> version1Upgrade) {
   /** The version of every record that this release writes, and the highest that it reads. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   private static final Pattern HEADER_PATTERN =
       Pattern.compile(
@@ -115,7 +115,7 @@ public record RecordFormat<T>(String name, Class<T> type, Consumer<ObjectNode> v
             != Long.parseLong(header.group(2))) {
       throw new IOException("its value does not have crc32c=" + header.group(2));
     }
-    return storedVersion == VERSION
+    return storedVersion >= 3
         ? Json.STRICT_READER.forType(type).readValue(content, header.end(), length)
         : Json.STRICT_READER.treeToValue(Json.MAPPER.readTree(content, header.end(), length), type);
   }

@@ -21,7 +21,7 @@ public final class WriterVersion {
 
   static final String PROPERTY_KEY = PROPERTY_PREFIX + RecordFormat.VERSION;
   static final String PROPERTY_VALUE =
-      "SELECT 'This table needs Stagewrite 0.4.0 or later' AS reason";
+      "SELECT 'This table needs Stagewrite 0.5.0 or later' AS reason";
 
   private static final Pattern POINTER_PATTERN = Pattern.compile(".*-w([0-9]{1,9})");
   private static final Pattern PROPERTY_PATTERN =
@@ -32,6 +32,11 @@ public final class WriterVersion {
   /** Returns whether a release before 0.4.0 can still write on {@code head}. */
   public static boolean admitsEarlierReleases(TableHead head) {
     return getMinimumVersion(head) == 0;
+  }
+
+  /** Returns whether release 0.4.0 or a later one wrote {@code pointerValue}. */
+  public static boolean hasVersion(String pointerValue) {
+    return parseVersion(POINTER_PATTERN, pointerValue) > 0;
   }
 
   /** Refuses to change a table whose {@code head} a later release has written. */

@@ -117,9 +117,9 @@ class JobTest {
                 assertFailure(
                     () -> fixture.openJob(id, APPEND, 1), ErrorCode.INVALID_INPUT, "Job id"));
     fixture.table.writeFile(
-        fixture.table.getLayout().getJobState("job"), "{\"formatVersion\": 4}".getBytes(UTF_8));
+        fixture.table.getLayout().getJobState("job"), "{\"formatVersion\": 5}".getBytes(UTF_8));
     assertFailure(
-        () -> Job.load(fixture.table, "job"), ErrorCode.UNSUPPORTED_FORMAT, "formatVersion=4");
+        () -> Job.load(fixture.table, "job"), ErrorCode.UNSUPPORTED_FORMAT, "formatVersion=5");
   }
 
   @Test

@@ -57,7 +57,7 @@ class UpgradeTest {
 
     assertThat(table.loadHead().pointerValue()).doesNotMatch(RELEASED_PATTERN);
     assertThat(RecordFormat.parseVersion(fixture.store.readObject(layout.getJobState("first"))))
-        .isEqualTo(3);
+        .isEqualTo(RecordFormat.VERSION);
   }
 
   @Test
@@ -80,7 +80,7 @@ class UpgradeTest {
   void tableOfLaterReleaseIsOnlyRead() {
     fixture.commitJob("first", APPEND, "a");
     String value = table.loadHead().pointerValue();
-    String laterValue = value.replaceFirst("00001(.*)-w3", "00002$1-w4");
+    String laterValue = value.replaceFirst("00001(.*)-w4", "00002$1-w5");
     table.writeFile(
         layout.getMetadataFile(laterValue),
         fixture.store.readObject(layout.getMetadataFile(value)));
@@ -94,7 +94,7 @@ class UpgradeTest {
             () -> new TableRepairer(table).restorePointer(false),
             () -> new TableRepairer(table).acceptPointer(false),
             () -> new TableDropper(table).dropTable(false))) {
-      assertFailure(change, ErrorCode.UNSUPPORTED_FORMAT, "minimumWriterVersion=4");
+      assertFailure(change, ErrorCode.UNSUPPORTED_FORMAT, "minimumWriterVersion=5");
     }
     assertThat(fixture.readRows()).containsExactly("a");
   }

@@ -174,12 +174,12 @@ class CatalogJobIdTest {
     fixture.commitJob("first", APPEND, "a");
     engine.changeTable(
         table ->
-            table.updateProperties().set(WriterVersion.PROPERTY_PREFIX + 4, "SELECT 1").commit());
+            table.updateProperties().set(WriterVersion.PROPERTY_PREFIX + 5, "SELECT 1").commit());
 
     assertFailure(
         () -> fixture.commitJob("second", APPEND, "b"),
         ErrorCode.UNSUPPORTED_FORMAT,
-        "minimumWriterVersion=4");
+        "minimumWriterVersion=5");
     assertThat(fixture.readRows()).containsExactly("a");
   }
 

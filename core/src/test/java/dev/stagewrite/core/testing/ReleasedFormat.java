@@ -10,10 +10,11 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.MetadataChecksum;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.WriterVersion;
 
 /** Makes the objects of a table look as if an earlier release had written them. */
 public final class ReleasedFormat {
-  private static final String SUFFIX = "-w3";
+  private static final String SUFFIX = WriterVersion.POINTER_SUFFIX;
 
   private ReleasedFormat() {}
 
