@@ -54,6 +54,13 @@ class JobAbortedError(StagewriteError):
     is_retryable = False
 
 
+class JobUndoneError(StagewriteError):
+    """A rollback, a restore or a drop has undone a statement that was published."""
+
+    code = "JOB_UNDONE"
+    is_retryable = False
+
+
 class ConflictError(StagewriteError):
     """The commit was refused because the table changed."""
 

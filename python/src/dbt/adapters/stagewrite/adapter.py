@@ -19,7 +19,7 @@ from dbt.adapters.stagewrite.connections import (
     StagewriteConnectionManager,
     create_response,
 )
-from stagewrite import StatementResult
+from stagewrite import JobUndoneError, StatementResult
 
 _CATALOG_COLUMNS = [
     "table_database",
@@ -33,10 +33,6 @@ _CATALOG_COLUMNS = [
     "column_type",
     "column_comment",
 ]
-
-
-def _is_rolled_back(state: StatementResult) -> bool:
-    return state.job is not None and state.job.phase == "ROLLED_BACK"
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -155,20 +151,26 @@ class StagewriteAdapter(SQLAdapter):
         """Run `sql` once for `job_id` and `build_id`, and again after each rollback."""
         # The id refuses any other text, so invalid SQL must fail before it is recorded.
         self._explain_statement(sql)
-        while _is_rolled_back(state := self._run_once(sql, job_id, build_id)):
+        while (state := self._run_once(sql, job_id, build_id)) is None:
             build_id += " again"
         return create_response(state)
 
     @available
     def mark_build(self, sql: str, build_id: str) -> bool:
         """Run `sql` once for `build_id`. Return False if a rollback has undone it."""
-        return not _is_rolled_back(self._run_once(sql, "dbt-build-mark", build_id))
+        return self._run_once(sql, "dbt-build-mark", build_id) is not None
 
-    def _run_once(self, sql: str, job_id: str, build_id: str) -> StatementResult:
+    def _run_once(self, sql: str, job_id: str, build_id: str) -> StatementResult | None:
+        """Return None if `sql` was published earlier, and has been undone."""
         digest = hashlib.sha256(build_id.encode()).hexdigest()[:16]
-        state: StatementResult = self.connections.run_script(
-            sql, f"{job_id}-{digest}", should_restart=True
-        )
+        try:
+            state: StatementResult = self.connections.run_script(
+                sql, f"{job_id}-{digest}", should_restart=True
+            )
+        except DbtRuntimeError as error:
+            if isinstance(error.__cause__, JobUndoneError):
+                return None
+            raise
         return state
 
     def _explain_statement(self, sql: str) -> dict[str, Any]:

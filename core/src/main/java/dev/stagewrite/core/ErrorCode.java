@@ -10,6 +10,8 @@ public enum ErrorCode {
   OBJECT_CHANGED(7, false),
   /** The job was aborted and can never commit. */
   JOB_ABORTED(7, false),
+  /** A statement was published earlier, but a rollback, a restore or a drop has undone it. */
+  JOB_UNDONE(2, false),
   /** Invalid usage, query or input. Nothing was published. */
   INVALID_INPUT(2, false),
   /** The commit was refused because some batches have no fragment record. */

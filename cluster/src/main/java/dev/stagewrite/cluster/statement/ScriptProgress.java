@@ -1,8 +1,8 @@
 package dev.stagewrite.cluster.statement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.storage.Location;
@@ -14,7 +14,13 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.WarehouseChange;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +36,8 @@ final class ScriptProgress {
    * The last statement that has started to write. All before it have finished.
    *
    * @param change what it applies, if it is no job
-   * @param commit the result of its job, once it has finished
+   * @param table with {@code commit}, the job of the last statement in a record of format version 3
+   * @param jobs the finished jobs, except on tables that the script has started to drop since
    */
   record State(
       String digest,
@@ -38,7 +45,20 @@ final class ScriptProgress {
       boolean isFinished,
       @Nullable WarehouseChange change,
       @Nullable Location table,
-      @Nullable CommitResult commit) {}
+      @Nullable CommitResult commit,
+      List<TableJobs> jobs) {
+    State {
+      jobs =
+          requireNonNullElse(
+              jobs,
+              table == null || commit == null
+                  ? List.of()
+                  : List.of(new TableJobs(table, List.of(statementNumber))));
+    }
+  }
+
+  /** The statements that have published a version of {@code table}. */
+  record TableJobs(Location table, List<Integer> statementNumbers) {}
 
   private final ObjectStore store;
   private final @Nullable Location location;
@@ -54,7 +74,7 @@ final class ScriptProgress {
     digest = script.computeDigest();
     Location root = environment.findRecordRoot();
     location = root == null ? null : root.resolve("_scripts/" + jobId);
-    state = new State(digest, 0, true, null, null, null);
+    state = new State(digest, 0, true, null, null, null, List.of());
     readState();
   }
 
@@ -62,9 +82,26 @@ final class ScriptProgress {
     return state;
   }
 
+  /** Returns whether progress outlasts this run. */
+  boolean isStored() {
+    return location != null;
+  }
+
+  /** Returns the table that must have the version of a finished statement. */
+  Optional<Location> findTable(int number) {
+    return state.jobs().stream()
+        .filter(entry -> entry.statementNumbers().contains(number))
+        .map(TableJobs::table)
+        .findFirst();
+  }
+
+  Set<Location> listTables() {
+    return state.jobs().stream().map(TableJobs::table).collect(Collectors.toSet());
+  }
+
   /** Returns false only if the statement is known not to have finished. */
   boolean mayHaveFinished(int number) {
-    return location == null || hasFinished(number);
+    return !isStored() || hasFinished(number);
   }
 
   boolean hasFinished(int number) {
@@ -77,20 +114,29 @@ final class ScriptProgress {
     // The statement was planned after the last read, so that read may be outdated.
     readState();
     while (state.statementNumber() < number) {
-      writeState(new State(digest, number, false, change, null, null));
+      List<TableJobs> jobs =
+          state.jobs().stream()
+              .filter(entry -> change == null || !entry.table().equals(change.location()))
+              .toList();
+      writeState(new State(digest, number, false, change, null, null, jobs));
     }
   }
 
-  void recordEnd(int number, @Nullable JobProgress job) {
+  /** Records the end of a statement, which has published a version of {@code table} unless null. */
+  void recordEnd(int number, @Nullable Location table) {
     while (!hasFinished(number)) {
-      writeState(
-          new State(
-              digest,
-              number,
-              true,
-              null,
-              job == null ? null : job.key().table(),
-              job == null ? null : job.result()));
+      Map<Location, List<Integer>> numbers = new LinkedHashMap<>();
+      state
+          .jobs()
+          .forEach(entry -> numbers.put(entry.table(), new ArrayList<>(entry.statementNumbers())));
+      if (table != null) {
+        numbers.computeIfAbsent(table, unused -> new ArrayList<>()).add(number);
+      }
+      List<TableJobs> jobs =
+          numbers.entrySet().stream()
+              .map(entry -> new TableJobs(entry.getKey(), entry.getValue()))
+              .toList();
+      writeState(new State(digest, number, true, null, null, null, jobs));
     }
   }
 

@@ -10,19 +10,23 @@ import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.StatementPlan;
 import dev.stagewrite.query.statement.WarehouseChange;
+import dev.stagewrite.sql.statement.Statement.ObjectKind;
 import dev.stagewrite.sql.statement.StatementParser;
 import dev.stagewrite.sql.statement.TokenReader;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +52,7 @@ record StatementRunner(
       throw StagewriteException.ofInvalidInput(
           "The SQL has %d statements, and so no statement %d", statements.size(), number);
     }
+    TableLayout.checkJobId(submission.script().formatJobId(statements.size()));
     ScriptProgress progress = new ScriptProgress(environment, submission.script());
     IntStream.range(1, number)
         .filter(
@@ -80,13 +85,13 @@ record StatementRunner(
       SqlSubmission submission, SqlRequest request, ScriptProgress progress) {
     int number = submission.statementNumber();
     if (progress.hasFinished(number)) {
-      return describeEarlierRun(number, progress.getState());
+      return describeEarlierRun(submission, progress);
     }
     WarehouseChange startedChange =
         progress.getState().statementNumber() == number ? progress.getState().change() : null;
     StatementPlan plan =
         startedChange == null
-            ? evaluator.planStatement(request)
+            ? planStatement(submission, request)
             : new StatementPlan.ApplyChange(startedChange);
     if (plan instanceof StatementPlan.ReturnRows rows) {
       return StatementResult.ofRows(rows.result());
@@ -101,15 +106,16 @@ record StatementRunner(
     progress.recordStart(
         number, plan instanceof StatementPlan.ApplyChange apply ? apply.change() : null);
     if (progress.hasFinished(number)) {
-      return describeEarlierRun(number, progress.getState());
+      return describeEarlierRun(submission, progress);
     }
-    StatementResult result = applyPlan(submission, plan, progress);
-    progress.recordEnd(number, result.job());
+    StatementResult result = applyPlan(submission, request, plan, progress);
+    JobProgress job = result.job();
+    progress.recordEnd(number, job == null ? null : job.key().table());
     return result;
   }
 
   private StatementResult applyPlan(
-      SqlSubmission submission, StatementPlan plan, ScriptProgress progress) {
+      SqlSubmission submission, SqlRequest request, StatementPlan plan, ScriptProgress progress) {
     // Another runner of the script may have planned the recorded change.
     WarehouseChange change = progress.getState().change();
     if (change != null) {
@@ -117,8 +123,13 @@ record StatementRunner(
     }
     if (plan instanceof StatementPlan.RunJob job) {
       try {
-        return runJob(submission, job.request(), progress);
+        return runJob(submission, job, progress);
       } catch (StagewriteException e) {
+        Optional<StatementResult> skipped = skipAfterRival(request, e);
+        if (skipped.isPresent()) {
+          abortJob(job.request(), e);
+          return skipped.get();
+        }
         throw submission.shouldAbortOnFailure() ? abortFailedJob(job.request(), e) : e;
       }
     }
@@ -128,33 +139,117 @@ record StatementRunner(
             : "An earlier run of the statement found nothing to change");
   }
 
-  /**
-   * A job's id is stored in its table, so it protects nothing after another runner has reached a
-   * later DROP TABLE. Before one, the job therefore commits only if it was open while its statement
-   * was still unfinished: that DROP then ends it.
-   */
+  /** A DROP TABLE whose record was lost must spare the table that its script wrote afterwards. */
+  private StatementPlan planStatement(SqlSubmission submission, SqlRequest request) {
+    StatementPlan plan = evaluator.planStatement(request);
+    if (!(plan instanceof StatementPlan.ApplyChange apply)
+        || apply.change().kind() != ObjectKind.TABLE) {
+      return plan;
+    }
+    return new PublishedStatements(environment, submission.script())
+        .findLaterJob(apply.change().location(), submission.statementNumber())
+        .<StatementPlan>map(
+            jobId ->
+                new StatementPlan.ChangeNothing(
+                    "Table %s is kept, because it has job '%s' of a later statement"
+                        .formatted(apply.change().name(), jobId)))
+        .orElse(plan);
+  }
+
+  /** Returns the result of a statement whose IF [NOT] EXISTS has ceased to hold while it ran. */
+  private Optional<StatementResult> skipAfterRival(
+      SqlRequest request, StagewriteException failure) {
+    if (failure.getCode() == ErrorCode.CONFLICT || failure.getCode() == ErrorCode.INVALID_INPUT) {
+      try {
+        if (evaluator.planStatement(request) instanceof StatementPlan.ChangeNothing nothing) {
+          return Optional.of(StatementResult.ofMessage(nothing.reason()));
+        }
+      } catch (StagewriteException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    return Optional.empty();
+  }
+
   private StatementResult runJob(
-      SqlSubmission submission, QueryRequest request, ScriptProgress progress) {
+      SqlSubmission submission, StatementPlan.RunJob plan, ScriptProgress progress) {
     int number = submission.statementNumber();
+    Location table = plan.request().table();
+    Optional<JobState> state =
+        new PublishedStatements(environment, submission.script()).findState(table, number);
+    Optional<QueryRequest> resumed =
+        plan.alternatives().stream()
+            .map(request -> applyIncremental(submission, request))
+            .filter(request -> state.filter(found -> hasOptionsOf(found, request)).isPresent())
+            .findFirst();
+    if (resumed.isPresent() && state.orElseThrow().result() != null) {
+      progress.recordEnd(number, table);
+      return describeEarlierRun(submission, progress);
+    }
     JobSubmission job =
-        JobSubmission.of(applyIncremental(submission, request))
+        JobSubmission.of(resumed.orElse(applyIncremental(submission, plan.request())))
             .withRestart(submission.shouldRestart())
             .withPriority(submission.priority());
     if (submission.script().listStatements().stream()
         .skip(number)
         .noneMatch(sql -> new TokenReader(sql).skipPhrase("DROP TABLE"))) {
-      return StatementResult.ofJob(jobs.runJob(job, listener));
+      return describeJob(jobs.runJob(job, listener));
     }
-    JobProgress staged = jobs.runJob(job.withCommit(false), listener);
-    if (staged.result() != null) {
-      return StatementResult.ofJob(staged);
+    return runJobBeforeDrop(submission, job, resumed.isPresent(), progress);
+  }
+
+  /**
+   * A job's id is stored in its table, so it protects nothing after another runner has reached a
+   * later DROP TABLE. Before one, the job therefore commits only if it was open while its statement
+   * was still unfinished: that DROP then ends it.
+   */
+  private StatementResult runJobBeforeDrop(
+      SqlSubmission submission, JobSubmission job, boolean isOpen, ScriptProgress progress) {
+    int number = submission.statementNumber();
+    Optional<String> laterJob =
+        new PublishedStatements(environment, submission.script())
+            .findLaterJob(job.query().table(), number);
+    // An open job may be committing, and its coordinator would then refuse to only stage it.
+    boolean shouldStage = laterJob.isEmpty() && (!isOpen || submission.shouldRestart());
+    if (shouldStage) {
+      JobProgress staged = jobs.runJob(job.withCommit(false), listener);
+      if (staged.result() != null) {
+        return describeJob(staged);
+      }
     }
     progress.readState();
     if (progress.hasFinished(number)) {
-      jobs.abortJob(job.toKey());
-      return describeEarlierRun(number, progress.getState());
+      if (shouldStage) {
+        jobs.abortJob(job.toKey());
+      }
+      return describeEarlierRun(submission, progress);
     }
-    return StatementResult.ofJob(jobs.runJob(job.toResumeOnly(), listener));
+    if (laterJob.isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s has job '%s' of a later statement, so the script's record was lost or restored. Run the statements that remain under another job id",
+          job.query().table(), laterJob.get());
+    }
+    return describeJob(jobs.runJob(job.toResumeOnly(), listener));
+  }
+
+  private static boolean hasOptionsOf(JobState state, QueryRequest request) {
+    return state.optionsHash().equals(JobOpener.hashOptions(request.toOptions()));
+  }
+
+  private static StatementResult describeJob(JobProgress job) {
+    if (job.phase() == JobProgress.Phase.ROLLED_BACK) {
+      throw PublishedStatements.describeRollback(job.key(), requireNonNull(job.result()));
+    }
+    return StatementResult.ofJob(job);
+  }
+
+  private void abortJob(QueryRequest request, StagewriteException failure) {
+    try {
+      jobs.abortJob(new JobKey(request.table(), request.jobId()));
+    } catch (StagewriteException e) {
+      // A job that was refused during planning is not stored.
+      failure.addSuppressed(e);
+    }
   }
 
   /** Returns the failure to report. A job that may still commit is left to the resend. */
@@ -163,12 +258,7 @@ record StatementRunner(
         || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
       return failure;
     }
-    try {
-      jobs.abortJob(new JobKey(request.table(), request.jobId()));
-    } catch (StagewriteException e) {
-      // A job that was refused during planning is not stored.
-      failure.addSuppressed(e);
-    }
+    abortJob(request, failure);
     return new StagewriteException(
         failure.getCode(),
         String.valueOf(failure.getMessage()).replace(Job.RESTART_ADVICE, "Run the statement again"),
@@ -179,22 +269,34 @@ record StatementRunner(
     return job.mode() == WriteMode.OVERWRITE ? job.withIncremental(submission.incremental()) : job;
   }
 
-  private StatementResult describeEarlierRun(int number, ScriptProgress.State state) {
-    CommitResult commit = state.commit();
-    if (state.statementNumber() != number || commit == null) {
-      return StatementResult.ofMessage("Statement " + number + " has finished in an earlier run");
+  /** Succeeds only if the statement's table, if it has one, agrees with the script's record. */
+  private StatementResult describeEarlierRun(SqlSubmission submission, ScriptProgress progress) {
+    int number = submission.statementNumber();
+    Optional<Location> table = progress.findTable(number);
+    try {
+      if (table.isPresent()) {
+        return StatementResult.ofJob(
+            new PublishedStatements(environment, submission.script())
+                .confirmCommit(
+                    table.get(), number, progress.listTables(), isFinished(submission, progress)));
+      }
+    } catch (StagewriteException e) {
+      // Another runner may have reached the script's own DROP TABLE meanwhile.
+      progress.readState();
+      if (progress.findTable(number).isPresent()) {
+        throw e;
+      }
     }
-    JobKey key = new JobKey(requireNonNull(state.table()), commit.jobId());
-    boolean isRolledBack =
-        Table.at(environment, key.table())
-            .findHead()
-            .filter(head -> head.isRolledBack(commit.version()))
-            .isPresent();
-    return StatementResult.ofJob(
-        JobProgress.ofEmpty(key, JobProgress.Phase.COMMITTED, null)
-            .withResult(commit, 0)
-            .withEarlierOutcome()
-            .withPhase(
-                isRolledBack ? JobProgress.Phase.ROLLED_BACK : JobProgress.Phase.COMMITTED, null));
+    return StatementResult.ofMessage("Statement " + number + " has finished in an earlier run");
+  }
+
+  /** Without a record, only {@code shouldRestart} tells that later statements remain. */
+  private static boolean isFinished(SqlSubmission submission, ScriptProgress progress) {
+    List<String> statements = submission.script().listStatements();
+    return (!progress.isStored() && !submission.shouldRestart())
+        || statements.stream()
+            .skip(
+                progress.getState().statementNumber() - (progress.getState().isFinished() ? 0 : 1))
+            .noneMatch(StatementParser::isWrite);
   }
 }

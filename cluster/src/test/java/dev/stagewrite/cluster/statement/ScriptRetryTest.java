@@ -13,7 +13,6 @@ import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
@@ -112,17 +111,6 @@ class ScriptRetryTest extends StatementTestBase {
     assertThatThrownBy(() -> runScript(SqlRequest.of("night", sql + "; DROP TABLE s.t")))
         .hasMessageContaining("other text");
     assertThat(selectRows("FROM s.t ORDER BY a")).isEqualTo("[[1], [2]]");
-  }
-
-  @Test
-  void repetitionReportsARollback() {
-    runSql("CREATE TABLE undone.t AS SELECT 1 AS a");
-    SqlRequest script = SqlRequest.of("undone", "INSERT INTO undone.t VALUES (2)");
-    runScript(script);
-    new VersionManager(getTable("undone/t")).rollBack(1, null, /* isDryRun= */ false);
-
-    assertThat(runScript(script).job().phase()).isEqualTo(JobProgress.Phase.ROLLED_BACK);
-    assertThat(selectRows("FROM undone.t")).isEqualTo("[[1]]");
   }
 
   @Test

@@ -238,7 +238,7 @@ public final class JobOpener {
       checkRights(job);
     }
     if (table.isInCatalog() && state.result() != null) {
-      checkAncestryKnown(state.result());
+      new StateReconciler(table, jobId).checkAncestryKnown(table.loadHead(), state.result());
     }
     if (job != null && job.hasOutdatedQuery()) {
       if (state.status() == JobState.Status.COMMITTING) {
@@ -261,15 +261,6 @@ public final class JobOpener {
                   job.getId(),
                   planned == null ? "an administrator" : "user '" + planned.name() + "'",
                   Job.RESTART_ADVICE));
-    }
-  }
-
-  /** A repeated id must not succeed for rows that another engine may have rolled back (rule 23). */
-  private void checkAncestryKnown(CommitResult result) {
-    if (!table.loadHead().isAncestryKnown(result.version())) {
-      throw StagewriteException.ofInvalidInput(
-          "Job '%s' was already published as version %d of table %s, and is not published again. The retained snapshots do not show whether a rollback undid that version. If its rows are missing, use another job id",
-          result.jobId(), result.version(), table.getLocation());
     }
   }
 

@@ -204,6 +204,15 @@ public final class StateReconciler {
     }
   }
 
+  /** A repeated id must not succeed for rows that another engine may have rolled back (rule 23). */
+  public void checkAncestryKnown(TableHead head, CommitResult result) {
+    if (head.isInCatalog() && !head.isAncestryKnown(result.version())) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' was already published as version %d of table %s, and is not published again. The retained snapshots do not show whether a rollback undid that version. If its rows are missing, use another job id",
+          result.jobId(), result.version(), table.getLocation());
+    }
+  }
+
   /** Returns whether {@code state} has the UUID of the table of {@code head}. */
   public static boolean belongsToTable(JobState state, Optional<TableHead> head) {
     return head.filter(found -> found.metadata().uuid().equals(state.tableUuid())).isPresent();

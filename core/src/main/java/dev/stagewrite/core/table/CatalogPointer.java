@@ -150,7 +150,14 @@ public final class CatalogPointer implements VersionPointer {
   public String prepareTable(Optional<TableHead> head, PartitionSpec spec, int formatVersion) {
     environment.checkWrite(name);
     if (head.isEmpty()) {
-      client.createTable(name, spec, Map.of("format-version", String.valueOf(formatVersion)));
+      client.createTable(
+          name,
+          spec,
+          Map.of(
+              "format-version",
+              String.valueOf(formatVersion),
+              JobProperties.CREATION_PROPERTY,
+              "true"));
     }
     TableMetadata metadata = head.orElseGet(this::loadHead).metadata();
     FieldIdChecker.checkFieldIds(environment.store(), name, metadata);

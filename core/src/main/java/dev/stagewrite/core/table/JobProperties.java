@@ -22,9 +22,26 @@ public record JobProperties(TableHead head) {
   /** Lists the names, as {@code namespace/table}, under which jobs were committed to the table. */
   private static final String STATE_PATHS_PROPERTY = "stagewrite.state-paths";
 
+  /** Marks a table that a job created when it opened, and so before it had published anything. */
+  public static final String CREATION_PROPERTY = "stagewrite.created-by-job";
+
   private static final String UUID_FIELD = "tableUuid";
   private static final RecordFormat<ObjectNode> FORMAT =
       RecordFormat.of("result", ObjectNode.class);
+
+  /**
+   * Returns whether the table exists only because a job has opened on its name.
+   *
+   * @param hasOpenJob whether the caller's own job has; release 0.4.0 did not mark such a table
+   */
+  public boolean isPlaceholder(boolean hasOpenJob) {
+    Map<String, String> properties = head.metadata().properties();
+    return head.isInCatalog()
+        && head.metadata().currentSnapshot() == null
+        && (hasOpenJob || properties.containsKey(CREATION_PROPERTY))
+        && properties.keySet().stream()
+            .noneMatch(key -> key.startsWith(TableHead.JOB_PROPERTY_PREFIX));
+  }
 
   /** Returns the result in the property of a job that was published in this table. */
   public Optional<JsonNode> findResult(String jobId) {
@@ -80,7 +97,7 @@ public record JobProperties(TableHead head) {
         && results.stream().noneMatch(result -> result.contains('"' + metadata.uuid() + '"'));
   }
 
-  /** Returns the properties that the commit of a job with {@code result} sets. */
+  /** Returns the properties that the commit of a job with {@code result} sets or empties. */
   public Map<String, String> encodeCommit(Table table, String jobId, Object result) {
     ObjectNode value =
         Json.MAPPER.<ObjectNode>valueToTree(result).put(UUID_FIELD, head.metadata().uuid());
@@ -92,6 +109,8 @@ public record JobProperties(TableHead head) {
         STATE_PATHS_PROPERTY,
         new String(Json.encodeValue(paths), UTF_8),
         WriterVersion.PROPERTY_KEY,
-        WriterVersion.PROPERTY_VALUE);
+        WriterVersion.PROPERTY_VALUE,
+        CREATION_PROPERTY,
+        "");
   }
 }

@@ -51,7 +51,9 @@ public final class ReleasedFormat {
     String checksum =
         formatVersion == 1
             ? ""
-            : ",\"crc32c\":" + Digests.computeCrc32c(content, 0, content.length);
+            : ",\"crc32c\":"
+                + (Digests.computeCrc32c(content, 0, content.length)
+                    ^ (formatVersion == 2 ? 0 : formatVersion));
     return "{\"formatVersion\":%d%s,\"value\":%s}"
         .formatted(formatVersion, checksum, new String(content, UTF_8))
         .getBytes(UTF_8);

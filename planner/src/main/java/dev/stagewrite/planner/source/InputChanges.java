@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -112,7 +113,15 @@ public final class InputChanges {
    */
   public static List<String> checkCommittedJob(
       Table table, JobState state, Map<String, List<Location>> locationsByName) {
+    return checkCommittedJob(table, state, locationsByName, name -> true);
+  }
 
+  /** Compares only the inputs whose name satisfies {@code isCompared}. */
+  public static List<String> checkCommittedJob(
+      Table table,
+      JobState state,
+      Map<String, List<Location>> locationsByName,
+      Predicate<String> isCompared) {
     CommitResult result = requireNonNull(state.result());
     String commit =
         "Job '%s' was already published as version %s".formatted(result.jobId(), result.version());
@@ -133,11 +142,14 @@ public final class InputChanges {
       inventory
           .inputs()
           .forEach(
-              (name, pinned) ->
+              (name, pinned) -> {
+                if (isCompared.test(name)) {
                   changes
                       .checkCommittedInput(
                           identity, name, pinned.listLocations(locationsByName.get(name)), pinned)
-                      .ifPresent(warning -> warnings.add(commit + ". " + warning)));
+                      .ifPresent(warning -> warnings.add(commit + ". " + warning));
+                }
+              });
     } catch (StagewriteException e) {
       throw new StagewriteException(
           e.getCode(), commit + ", and this run wrote nothing. " + e.getMessage(), e);

@@ -2,9 +2,12 @@ package dev.stagewrite.planner.statement;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
@@ -84,6 +87,29 @@ public final class StatementBinder {
     return statement instanceof Statement.CreateTable ? WriteMode.OVERWRITE : WriteMode.APPEND;
   }
 
+  /** Returns the table properties that {@code statement} sets; an empty value removes one. */
+  public static Map<String, String> getProperties(Statement.Write statement) {
+    if (statement instanceof Statement.AlterTable alter
+        && alter.alteration() instanceof Alteration.SetProperties change) {
+      return change.changes();
+    }
+    return statement instanceof Statement.CreateTable create ? create.properties() : Map.of();
+  }
+
+  /**
+   * Returns whether a CREATE TABLE with {@code jobId} finds {@code table} with {@code head}. That
+   * job's own commit does not count, nor does the empty table that a catalog gets when a job opens.
+   */
+  public static boolean existsWithoutJob(Table table, Optional<TableHead> head, String jobId) {
+    if (head.isEmpty() || head.get().hasPublished(jobId)) {
+      return false;
+    }
+    Optional<JobState> state =
+        new JobStateMachine(table, jobId).findState().map(JobStateMachine.Observation::state);
+    return state.map(JobState::result).isEmpty()
+        && !new JobProperties(head.get()).isPlaceholder(state.isPresent());
+  }
+
   /** Beside an input, a name without a namespace may be a misspelled input, and so is no table. */
   private Binding bindQuery() {
     return createBinding(
@@ -152,7 +178,9 @@ public final class StatementBinder {
   }
 
   private Binding bindCreate(Statement.CreateTable create) {
-    if (head.isPresent() && create.ifExists() != Statement.IfExists.REPLACE) {
+    boolean tableExists =
+        existsWithoutJob(Table.at(environment, request.table()), head, request.jobId());
+    if (tableExists && create.ifExists() != Statement.IfExists.REPLACE) {
       throw StagewriteException.ofInvalidInput(
           "Table %s already exists. To replace its rows, write CREATE OR REPLACE TABLE",
           create.table());
@@ -172,7 +200,7 @@ public final class StatementBinder {
                                             column.typeSql(), Sql.quoteIdentifier(column.name()))))
                     : resolver.resolveQuery(query, name -> true))
             .withPartitionBy(fields == null || fields.isEmpty() ? List.of() : List.of(fields))
-            .withUnpartitioned(fields != null && fields.isEmpty())
+            .withUnpartitioned(fields == null ? head.isPresent() && !tableExists : fields.isEmpty())
             .withSortBy(create.sortTerms())
             .withProperties(create.properties());
     Set<String> requiredNames =
@@ -191,8 +219,7 @@ public final class StatementBinder {
     TableDefinition definition =
         new AlterationPlanner(engine, Table.at(environment, request.table()), base, alter.table())
             .planAlteration(alter.alteration());
-    Map<String, String> properties =
-        alter.alteration() instanceof Alteration.SetProperties change ? change.changes() : Map.of();
+    Map<String, String> properties = getProperties(alter);
     return new Binding(
         request
             .withSql(

@@ -78,7 +78,12 @@ public record SqlRequest(
   /** Returns the request of the statement {@code text}, which has {@code number} in this script. */
   public SqlRequest selectStatement(int number, String text) {
     return new SqlRequest(
-        jobId + "-" + number, text, inputs, csvOptions, jsonOptions, Map.of(), timeZone, rowLimit);
+        formatJobId(number), text, inputs, csvOptions, jsonOptions, Map.of(), timeZone, rowLimit);
+  }
+
+  /** Returns the job id of the statement that has {@code number}. */
+  public String formatJobId(int number) {
+    return jobId + "-" + number;
   }
 
   /** Returns a digest of all that decides what the script writes. */

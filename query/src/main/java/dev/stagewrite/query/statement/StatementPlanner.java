@@ -30,11 +30,13 @@ import dev.stagewrite.sql.statement.StatementParser;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.SqlParser;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one statement and resolves its names. It changes nothing. */
@@ -152,12 +154,14 @@ public final class StatementPlanner {
   private StatementPlan planWrite(Statement.Write statement, String sql) {
     QualifiedName name = statement.table();
     Location location = warehouse.locateTable(name);
-    Optional<TableHead> head = Table.at(environment, location).findHead();
+    Table table = Table.at(environment, location);
+    Optional<TableHead> head = table.findHead();
     if (statement instanceof Statement.CreateTable create) {
       if (head.isEmpty() && warehouse.findDefinition(ObjectKind.VIEW, name).isPresent()) {
         throw warehouse.describeAbsence(ObjectKind.TABLE, name);
       }
-      if (head.isPresent() && create.ifExists() == IfExists.SKIP) {
+      if (create.ifExists() == IfExists.SKIP
+          && StatementBinder.existsWithoutJob(table, head, request.jobId())) {
         return new StatementPlan.ChangeNothing("Table " + name + " already exists");
       }
     } else if (head.isEmpty()) {
@@ -168,11 +172,21 @@ public final class StatementPlanner {
     }
     QueryRequest job =
         request.toQueryRequest(location).withSql(sql).withMode(StatementBinder.getMode(statement));
+    QueryRequest reduced = selectInputs(job, collectNodes(statement));
+    String newChecks =
+        String.join(
+                " ",
+                TableProperties.listChecks(
+                    Optional.empty(), StatementBinder.getProperties(statement), job.mode()))
+            .toLowerCase(Locale.ROOT);
+    Map<String, List<Location>> inputs = new TreeMap<>(job.inputs());
+    inputs.keySet().removeIf(input -> !newChecks.contains(input.toLowerCase(Locale.ROOT)));
+    inputs.putAll(reduced.inputs());
+    QueryRequest checked = job.withInputs(inputs);
     // A stored check may read any input.
     return new StatementPlan.RunJob(
-        TableProperties.listChecks(head, Map.of(), job.mode()).isEmpty()
-            ? selectInputs(job, collectNodes(statement))
-            : job);
+        TableProperties.listChecks(head, Map.of(), job.mode()).isEmpty() ? checked : job,
+        Stream.of(reduced, checked, job).distinct().toList());
   }
 
   private Query collectNodes(Statement.Write statement) {

@@ -5,6 +5,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.UserRights;
+import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Column;
@@ -233,6 +234,7 @@ record WarehouseReader(Warehouse warehouse) {
                     .filter(
                         property ->
                             !property.getKey().startsWith(TableHead.JOB_PROPERTY_PREFIX)
+                                && !property.getKey().equals(JobProperties.CREATION_PROPERTY)
                                 && !property
                                     .getKey()
                                     .startsWith(StoredChecks.SCOPE_PROPERTY_PREFIX))

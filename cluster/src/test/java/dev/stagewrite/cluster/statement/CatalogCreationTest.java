@@ -1,0 +1,94 @@
+package dev.stagewrite.cluster.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
+import dev.stagewrite.cluster.coordinator.InProcessCluster;
+import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.catalog.Catalogs;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.testing.TestCatalog;
+import dev.stagewrite.query.statement.SqlRequest;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A catalog's table is created empty when its first job opens, but exists only once published. */
+class CatalogCreationTest {
+  private static final String QUERY = " lake.billing.t AS SELECT code::INTEGER AS id FROM feed";
+
+  private TestCatalog catalog;
+  private InProcessCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws Exception {
+    catalog = new TestCatalog(Location.of(directory.resolve("lake")));
+    cluster =
+        new InProcessCluster(
+            Environment.fromVariables(Map.of())
+                .withCatalogs(Catalogs.of(catalog.getProperties()))
+                .withWarehouse(Location.of(directory.resolve("warehouse"))),
+            WorkerSettings.of("test", 1, directory.resolve("scratch")));
+    runScript("setup", "CREATE TABLE feed AS FROM (VALUES ('1'), ('x')) v(code)");
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+    catalog.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE TABLE IF NOT EXISTS, first",
+    "CREATE TABLE IF NOT EXISTS, second",
+    "CREATE TABLE, first",
+    "CREATE TABLE, second"
+  })
+  void failedCreationIsRepeated(String clause, String secondJobId) {
+    assertThatThrownBy(() -> runScript("first", clause + QUERY)).hasMessageContaining("'x'");
+    runScript("correction", "UPDATE feed SET code = '2' WHERE code = 'x'");
+
+    runScript(secondJobId, clause + QUERY);
+
+    assertThat(selectRows()).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void publishedTableWithoutRowsExists() {
+    runScript("first", "CREATE TABLE lake.billing.t (id INTEGER)");
+
+    assertThat(runScript("second", "CREATE TABLE IF NOT EXISTS" + QUERY).message())
+        .contains("already exists");
+    assertThatThrownBy(() -> runScript("third", "CREATE TABLE" + QUERY))
+        .hasMessageContaining("already exists");
+  }
+
+  @Test
+  void conditionalCreationIsSkippedAfterARivalHasPublished() {
+    String sql = "CREATE TABLE IF NOT EXISTS" + QUERY;
+    assertThatThrownBy(() -> runScript("first", sql)).hasMessageContaining("'x'");
+    runScript("rival", "CREATE TABLE lake.billing.t AS SELECT 7 AS id");
+
+    assertThat(runScript("first", sql).message()).contains("already exists");
+    assertThat(selectRows()).isEqualTo("[[7]]");
+  }
+
+  private String selectRows() {
+    return StatementTestBase.formatRows(runScript("query", "FROM lake.billing.t ORDER BY id"));
+  }
+
+  private StatementResult runScript(String jobId, String sql) {
+    return cluster
+        .getStatements()
+        .runScript(new SqlSubmission(SqlRequest.of(jobId, sql), 1, true, 0, null), state -> {});
+  }
+}

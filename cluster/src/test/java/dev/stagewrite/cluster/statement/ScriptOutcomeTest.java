@@ -1,0 +1,264 @@
+package dev.stagewrite.cluster.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.coordinator.InProcessCluster;
+import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.testing.ReleasedFormat;
+import dev.stagewrite.query.statement.SqlRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** A repeated script succeeds only if its record, its tables and its input files agree. */
+class ScriptOutcomeTest extends StatementTestBase {
+
+  @Test
+  void rollbackOfAnyStatementFailsTheRepetitionAndRunsNothingLater() {
+    runSql("CREATE TABLE undone.t AS SELECT 1 AS a; CREATE TABLE undone.u (a INTEGER)");
+    SqlRequest script =
+        SqlRequest.of(
+            "undone",
+            "INSERT INTO undone.t VALUES (2); INSERT INTO undone.u VALUES (3); INSERT INTO undone.u FROM undone.late");
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("Statement 3 of 3 failed");
+    runSql("CREATE TABLE undone.late AS SELECT 4 AS a");
+    new VersionManager(getTable("undone/t")).rollBack(1, null, /* isDryRun= */ false);
+
+    assertUndone(script, "ROLLED_BACK");
+    assertThat(selectRows("FROM undone.t")).isEqualTo("[[1]]");
+    assertThat(selectRows("FROM undone.u")).isEqualTo("[[3]]");
+  }
+
+  @Test
+  void rollbackFailsTheRepetitionWithoutARecord() throws IOException {
+    runSql("CREATE TABLE unrecorded.t AS SELECT 1 AS a");
+    SqlRequest script = SqlRequest.of("unrecorded", "INSERT INTO unrecorded.t VALUES (2)");
+    runScript(script);
+    new VersionManager(getTable("unrecorded/t")).rollBack(1, null, /* isDryRun= */ false);
+    Files.delete(getRecord(script));
+
+    assertUndone(script, "ROLLED_BACK");
+  }
+
+  @Test
+  void tableWithoutTheJobFailsTheRepetition() {
+    runSql("CREATE TABLE replaced.t (a INTEGER)");
+    SqlRequest script = SqlRequest.of("replaced", "INSERT INTO replaced.t VALUES (2)");
+    runScript(script);
+    runSql("DROP TABLE replaced.t; CREATE TABLE replaced.t (a INTEGER)");
+
+    assertUndone(script, "has no such job");
+  }
+
+  @Test
+  void recordOfVersion3IsComparedWithItsTable() throws IOException {
+    runSql("CREATE TABLE released.t AS SELECT 1 AS a");
+    SqlRequest script = SqlRequest.of("released", "INSERT INTO released.t VALUES (2)");
+    CommitResult commit = runScript(script).job().result();
+    Files.write(
+        getRecord(script),
+        ReleasedFormat.encodeRecord(
+            3,
+            Map.of(
+                "digest",
+                script.computeDigest(),
+                "statementNumber",
+                1,
+                "isFinished",
+                true,
+                "table",
+                getTable("released/t").getLocation(),
+                "commit",
+                commit)));
+
+    assertThat(runScript(script).job().result()).isEqualTo(commit);
+    new VersionManager(getTable("released/t")).rollBack(1, null, /* isDryRun= */ false);
+    assertUndone(script, "ROLLED_BACK");
+  }
+
+  @Test
+  void ownDropDoesNotFailTheRepetition() {
+    SqlRequest script =
+        SqlRequest.of(
+            "staging",
+            "CREATE TABLE staging.s AS SELECT 1 AS a; CREATE TABLE staging.t AS FROM staging.s; DROP TABLE staging.s; FROM staging.t");
+    runScript(script);
+
+    assertThat(formatRows(runScript(script))).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void dropWithoutARecordSparesTheTableOfALaterStatement() throws IOException {
+    SqlRequest script =
+        SqlRequest.of(
+            "rebuild", "DROP TABLE IF EXISTS rebuild.t; CREATE TABLE rebuild.t AS SELECT 1 AS a");
+    runScript(script);
+    runSql("INSERT INTO rebuild.t VALUES (2)");
+    Files.delete(getRecord(script));
+
+    assertThat(runScript(script).job().isAlreadyCommitted()).isTrue();
+    assertThat(selectRows("FROM rebuild.t ORDER BY a")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void writeWithoutARecordSparesTheTableOfALaterStatement() throws IOException {
+    runSql("CREATE TABLE early.t (a INTEGER)");
+    SqlRequest script =
+        SqlRequest.of(
+            "early",
+            "INSERT INTO early.t VALUES (1); DROP TABLE early.t; CREATE TABLE early.t AS SELECT 2 AS a");
+    runScript(script);
+    Files.delete(getRecord(script));
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("job 'early-3'");
+    assertThat(selectRows("FROM early.t")).isEqualTo("[[2]]");
+  }
+
+  @Test
+  void replacedInputFileRefusesOnlyAFinishedScript() throws IOException {
+    Path feed = Files.createDirectory(directory.resolve("replaced-feed"));
+    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,5\n");
+    SqlRequest script =
+        createScript(
+            "feed",
+            "CREATE TABLE feed.t AS SELECT id, quantity FROM source; INSERT INTO feed.t FROM feed.late",
+            feed);
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("Statement 2 of 2 failed");
+    runSql("CREATE TABLE feed.late AS SELECT 2 AS id, 6 AS quantity");
+    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,50\n");
+
+    runScript(script);
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("has been written again");
+    assertThat(selectRows("FROM feed.t ORDER BY id")).isEqualTo("[[1, 5], [2, 6]]");
+  }
+
+  @Test
+  void addedInputFileGivesAWarning() throws IOException {
+    Path feed = Files.createDirectory(directory.resolve("growing-feed"));
+    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,5\n");
+    SqlRequest script =
+        createScript("growing", "CREATE TABLE growing.t AS SELECT id, quantity FROM source", feed);
+    runScript(script);
+    Files.writeString(feed.resolve("b.csv"), "id,quantity\n2,6\n");
+
+    assertThat(runScript(script).job().warnings()).singleElement().asString().contains("b.csv");
+  }
+
+  @Test
+  void unrecordedCommitContinuesAfterItsSourceHasChanged() {
+    runSql("CREATE TABLE stuck.s AS SELECT 1 AS a; CREATE TABLE stuck.t (a INTEGER)");
+    SqlRequest script =
+        SqlRequest.of("stuck", "INSERT INTO stuck.t FROM stuck.s; INSERT INTO stuck.t VALUES (9)");
+    failBeforeRecordOfFirstEnd(script);
+    runSql("UPDATE stuck.s SET a = 2");
+
+    runScript(script);
+
+    assertThat(selectRows("FROM stuck.t ORDER BY a")).isEqualTo("[[1], [9]]");
+  }
+
+  @Test
+  void firstStoredCheckReadsAnInputAndIsResumed() throws IOException {
+    Path feed = Files.writeString(directory.resolve("lanes.csv"), "lane,rate\n1,5\n2,6\n");
+    runSql("CREATE TABLE lanes.t AS SELECT 1 AS lane");
+    SqlRequest script =
+        createScript(
+            "lanes",
+            "ALTER TABLE lanes.t SET ('stagewrite.check.lanes' = 'FROM job_result ANTI JOIN source USING (lane)'); INSERT INTO lanes.t VALUES (2)",
+            feed);
+    failBeforeRecordOfFirstEnd(script);
+
+    runScript(script);
+
+    assertThat(selectRows("FROM lanes.t ORDER BY lane")).isEqualTo("[[1], [2]]");
+  }
+
+  @Test
+  void removalOfTheLastStoredCheckIsResumed() throws IOException {
+    Path feed = Files.writeString(directory.resolve("unread.csv"), "lane,rate\n1,5\n");
+    runSql(
+        "CREATE TABLE reset.t WITH ('stagewrite.check.a' = 'FROM t WHERE a < 0') AS SELECT 1 AS a");
+    SqlRequest script =
+        createScript(
+            "reset",
+            "ALTER TABLE reset.t RESET ('stagewrite.check.a'); INSERT INTO reset.t VALUES (-1)",
+            feed);
+    failBeforeRecordOfFirstEnd(script);
+
+    runScript(script);
+
+    assertThat(selectRows("FROM reset.t ORDER BY a")).isEqualTo("[[-1], [1]]");
+  }
+
+  @Test
+  void idThatIsTooLongForTheLastStatementIsRefusedAtTheFirst() {
+    SqlRequest script =
+        SqlRequest.of("a".repeat(126), "CREATE TABLE long.t (a INTEGER);" + "SELECT 1;".repeat(9));
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("1 to 128");
+    assertThat(getTable("long/t").findHead()).isEmpty();
+  }
+
+  private static void failBeforeRecordOfFirstEnd(SqlRequest script) {
+    AtomicInteger writeCount = new AtomicInteger();
+    ObjectStore store =
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            if (operation == Operation.PUT
+                && location.uri().contains("/_scripts/")
+                && writeCount.incrementAndGet() == 2) {
+              throw StagewriteException.of(ErrorCode.STORE_UNAVAILABLE, "injected");
+            }
+            return request.apply(environment.store());
+          }
+        };
+    try (InProcessCluster failing =
+        new InProcessCluster(
+            environment.withStore(store),
+            WorkerSettings.of("failing", 1, directory.resolve("scratch")))) {
+      assertThatThrownBy(
+              () -> failing.getStatements().runScript(SqlSubmission.of(script), state -> {}))
+          .hasMessage("injected");
+    }
+  }
+
+  private static SqlRequest createScript(String jobId, String sql, Path source) {
+    return new SqlRequest(
+        jobId,
+        sql,
+        Map.of("source", List.of(Location.of(source))),
+        Map.of(),
+        Map.of(),
+        Map.of(),
+        "UTC",
+        100);
+  }
+
+  private static Path getRecord(SqlRequest script) {
+    return environment.warehouse().resolve("_scripts/" + script.jobId()).toPath();
+  }
+
+  private static void assertUndone(SqlRequest script, String expectedMessage) {
+    assertThatThrownBy(() -> runScript(script))
+        .hasMessageContaining(expectedMessage)
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.JOB_UNDONE);
+  }
+}
