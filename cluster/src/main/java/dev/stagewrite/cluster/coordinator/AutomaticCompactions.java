@@ -71,6 +71,6 @@ public final class AutomaticCompactions {
       Long parentId = snapshot.parentId();
       snapshot = parentId == null ? null : head.metadata().snapshot(parentId);
     }
-    return snapshot != null && snapshot.sequenceNumber() == baseVersion;
+    return snapshot != null && job.getPlan().isBaseSnapshot(head, snapshot);
   }
 }

@@ -201,10 +201,11 @@ final class CandidateWriter {
   }
 
   private void checkConflicts(List<RangeRecord> ranges, CommitBase base, long baseVersion) {
-    if (job.getPlan().mode() == WriteMode.UPSERT && base.getVersion() != baseVersion) {
+    ConflictChecker checker = new ConflictChecker(job, ranges, base);
+    if (job.getPlan().mode() == WriteMode.UPSERT && !checker.isAtBase(baseVersion)) {
       // The conflict check reads the key bounds from the job's own manifests.
       sendPendingRequests();
     }
-    new ConflictChecker(job, ranges, base).checkData(baseVersion);
+    checker.checkData(baseVersion);
   }
 }

@@ -37,10 +37,9 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
           baseVersion,
           Job.RESTART_ADVICE);
     }
-    if (base.getVersion() == baseVersion) {
-      return;
-    }
-    Optional<String> reason = findConflict(baseVersion);
+    Optional<String> reason =
+        findDefinitionConflict(baseVersion)
+            .or(() -> isAtBase(baseVersion) ? Optional.empty() : findConflict(baseVersion));
     if (reason.isPresent()) {
       throw StagewriteException.of(
           ErrorCode.CONFLICT,
@@ -49,7 +48,7 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
           baseVersion,
           base.getVersion(),
           reason.get(),
-          rewrite != null
+          rewrite != null || base.getVersion() == baseVersion
               ? Job.RESTART_ADVICE
               : "The staged batches are kept; to publish them anyway, run: stagewrite job commit --table "
                   + job.getTable().getLocation()
@@ -60,14 +59,44 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
     }
   }
 
+  /** Returns whether the current snapshot is the one that {@code baseVersion} stands for. */
+  boolean isAtBase(long baseVersion) {
+    TableHead head = base.head();
+    return head == null
+        ? baseVersion == 0
+        : isBase(head, head.metadata().currentSnapshot(), baseVersion);
+  }
+
+  private boolean isBase(TableHead head, @Nullable Snapshot snapshot, long baseVersion) {
+    return baseVersion == job.getPlan().baseVersion()
+        ? job.getPlan().isBaseSnapshot(head, snapshot)
+        : head.isOnlySnapshotOfVersion(snapshot, baseVersion);
+  }
+
+  /** Applies also under the base snapshot, because another engine's ALTER adds no snapshot. */
+  private Optional<String> findDefinitionConflict(long baseVersion) {
+    TableHead head = base.head();
+    if (head == null) {
+      return Optional.empty();
+    }
+    JobPlan plan = job.getPlan();
+    // These changes are reported first, because no baseVersion overcomes them.
+    DefinitionChecker.reconcileSchema(job, head.metadata());
+    Rewrite rewrite = plan.rewrite();
+    if (rewrite != null) {
+      return new RewriteChecker(job, rewrite, ranges).findDefinitionConflict(head);
+    }
+    return plan.mode() == WriteMode.OVERWRITE
+            && baseVersion == plan.baseVersion()
+            && DefinitionChecker.isAltered(job, head.metadata())
+        ? Optional.of("its columns or its partitioning changed")
+        : Optional.empty();
+  }
+
   private Optional<String> findConflict(long baseVersion) {
     JobPlan plan = job.getPlan();
     Rewrite rewrite = plan.rewrite();
     TableHead head = base.head();
-    if (head != null) {
-      // A changed definition is reported first, because no baseVersion overcomes it.
-      DefinitionChecker.reconcileSchema(job, head.metadata());
-    }
     boolean hasSameRows = head != null && leadsToBase(head, baseVersion, snapshot -> false);
     if (!hasSameRows && (plan.readsTable() || plan.mode() == WriteMode.REFRESH)) {
       return Optional.of("the job read the table");
@@ -84,7 +113,11 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
     if (plan.mode() == WriteMode.OVERWRITE || head == null) {
       return hasSameRows ? Optional.empty() : Optional.of("its rows may have changed");
     }
-    Snapshot baseSnapshot = head.findSnapshot(baseVersion).orElse(null);
+    Snapshot baseSnapshot =
+        head.metadata().snapshots().stream()
+            .filter(snapshot -> baseVersion > 0 && isBase(head, snapshot, baseVersion))
+            .findAny()
+            .orElse(null);
     if (baseSnapshot == null && baseVersion != 0) {
       return Optional.of("the base version is not retained");
     }
@@ -103,8 +136,7 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
    * Returns whether parent links lead from the head to {@code baseVersion} through retained
    * versions, each of which is a compaction or satisfies {@code isUnrelated}.
    */
-  private static boolean leadsToBase(
-      TableHead head, long baseVersion, Predicate<Snapshot> isUnrelated) {
+  private boolean leadsToBase(TableHead head, long baseVersion, Predicate<Snapshot> isUnrelated) {
     Snapshot snapshot = head.metadata().currentSnapshot();
     while (snapshot != null && snapshot.sequenceNumber() > baseVersion) {
       Snapshot parent = findParent(head, snapshot);
@@ -114,7 +146,7 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
       }
       snapshot = parent;
     }
-    return snapshot != null && snapshot.sequenceNumber() == baseVersion;
+    return snapshot != null && isBase(head, snapshot, baseVersion);
   }
 
   private static @Nullable Snapshot findParent(TableHead head, Snapshot snapshot) {

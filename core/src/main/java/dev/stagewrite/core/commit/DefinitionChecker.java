@@ -3,6 +3,7 @@ package dev.stagewrite.core.commit;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.PlannedBase;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.TableDefinition;
 import java.util.List;
@@ -48,6 +49,42 @@ final class DefinitionChecker {
         job.getPlan().mode() == WriteMode.OVERWRITE
             ? checker.checkReplacement()
             : checker.chooseWiderSchema());
+  }
+
+  /**
+   * Returns whether the table's fields or partitioning differ from those of the job's base.
+   * Comments, defaults and the order of fields do not count, because a commit merges them.
+   */
+  static boolean isAltered(Job job, TableMetadata metadata) {
+    PlannedBase base = job.getPlan().base();
+    if (base == null) {
+      return false;
+    }
+    Schema baseSchema = base.parseSchema(job.getSpec().schema());
+    Schema schema = metadata.schema();
+    return base.specId() != metadata.defaultSpecId()
+        || !getFieldIds(baseSchema).equals(getFieldIds(schema))
+        || !getFieldIds(schema).stream().allMatch(id -> hasSameType(baseSchema, schema, id));
+  }
+
+  private static boolean hasSameType(Schema first, Schema second, int fieldId) {
+    return canRead(first, second, fieldId) && canRead(second, first, fieldId);
+  }
+
+  /** A column or type that the job only took from its base must not undo a rollback. */
+  private void refuseInheritedChanges() {
+    PlannedBase base = job.getPlan().base();
+    if (base == null) {
+      return;
+    }
+    Schema baseSchema = base.parseSchema(jobSchema);
+    for (int id : getFieldIds(jobSchema)) {
+      if (hasSameType(baseSchema, jobSchema, id) && !canRead(metadata.schema(), jobSchema, id)) {
+        throw createConflict(
+            "it no longer has column '%s' with type %s"
+                .formatted(jobSchema.findColumnName(id), jobSchema.findType(id)));
+      }
+    }
   }
 
   /**
@@ -108,6 +145,7 @@ final class DefinitionChecker {
     }
     // A column with a used id is not new: the table dropped it, or gave the id to another column.
     if (isExtension(jobSchema, tableSchema, metadata.lastColumnId())) {
+      refuseInheritedChanges();
       refuseNullable(getFieldIds(tableSchema));
       return SchemaMerger.mergeExtension(jobSchema, tableSchema);
     }

@@ -1,6 +1,9 @@
 package dev.stagewrite.core.commit;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.PlannedBase;
 import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.PointerUpdate;
@@ -12,9 +15,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A commit to a table whose pointer is an object, and which only Stagewrite writes. */
 record PathTableChange(Job job) implements TableChange {
-  /** Refuses a lost or restored pointer that no pointer record reveals, as in release 0.1.0. */
+  /**
+   * Refuses a later table at the location, and a lost or restored pointer that no pointer record
+   * reveals, as in release 0.1.0.
+   */
   @Override
   public void checkHead(@Nullable TableHead head) {
+    PlannedBase base = job.getPlan().base();
+    if (base != null
+        && (head == null
+            ? job.getTable().getLastNumber(null) > 0
+            : !head.metadata().uuid().equals(base.tableUuid()))) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "Commit of job '%s' refused: it was planned on the table with tableUuid=%s, which was dropped. %s",
+          job.getId(),
+          base.tableUuid(),
+          Job.RESTART_ADVICE);
+    }
     long plannedVersion = job.getPlan().baseVersion();
     if (head == null && plannedVersion > 0) {
       throw job.getTable()

@@ -3,7 +3,10 @@ package dev.stagewrite.core.commit;
 import dev.stagewrite.core.job.BaseFiles;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.job.PlannedBase;
 import dev.stagewrite.core.job.Rewrite;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ColumnBounds;
@@ -42,13 +45,6 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
         return Optional.of(
             "column '" + widenedColumn.get() + "' has a wider type, in which other rows may match");
       }
-    }
-    Optional<String> restoredColumn = Optional.ofNullable(head).flatMap(this::findRestoredColumn);
-    if (restoredColumn.isPresent()) {
-      return Optional.of(
-          "a rollback may have restored column '"
-              + restoredColumn.get()
-              + "', which the job's files lack");
     }
     BaseFiles baseFiles = BaseFiles.read(job);
     Set<Location> changedFiles =
@@ -106,22 +102,41 @@ record RewriteChecker(Job job, Rewrite rewrite, List<RangeRecord> ranges) {
         .findFirst();
   }
 
-  /**
-   * Returns a column that the job does not copy, although its base files can have values in it.
-   * While {@code head} descends from the base version, each column that the job lacks is newer than
-   * those files.
-   */
-  private Optional<String> findRestoredColumn(TableHead head) {
-    long baseVersion = job.getPlan().baseVersion();
+  /** Returns why the job's files would lose something under the definition of {@code head}. */
+  Optional<String> findDefinitionConflict(TableHead head) {
+    JobPlan plan = job.getPlan();
+    PlannedBase base = plan.base();
+    int formatVersion =
+        base != null
+            ? base.formatVersion()
+            : TableProperties.getFormatVersion(plan.definition().writerProperties());
+    if (plan.baseVersion() > 0 && formatVersion != head.metadata().formatVersion()) {
+      // Version 2 has no deletion vectors, and its copied rows lack their row ids.
+      return Optional.of(
+          "has format version %d in place of %d"
+              .formatted(head.metadata().formatVersion(), formatVersion));
+    }
     Schema tableSchema = head.metadata().schema();
     return tableSchema.idToName().keySet().stream()
-        .filter(id -> job.getSpec().schema().findField(id) == null)
+        .filter(id -> job.getSpec().schema().findField(id) == null && mayHaveValues(head, id))
         .min(Comparator.naturalOrder())
-        .filter(
+        .map(
             id ->
-                baseVersion > 0
-                    && (head.isRolledBack(baseVersion) || !head.isAncestryKnown(baseVersion)))
-        .map(tableSchema::findColumnName);
+                "a rollback may have restored column '%s', which the job's files lack"
+                    .formatted(tableSchema.findColumnName(id)));
+  }
+
+  /**
+   * Returns whether the job's base files can have values in a field that it does not copy. Without
+   * the base's last column id, only a head that descends from the base proves that it is newer.
+   */
+  private boolean mayHaveValues(TableHead head, int fieldId) {
+    PlannedBase base = job.getPlan().base();
+    long baseVersion = job.getPlan().baseVersion();
+    return baseVersion > 0
+        && (base != null
+            ? fieldId <= base.lastColumnId()
+            : head.isRolledBack(baseVersion) || !head.isAncestryKnown(baseVersion));
   }
 
   /** Every key of an upsert's result lies within the bounds of one of its staged files. */

@@ -7,11 +7,13 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.TableDefinition;
+import dev.stagewrite.core.table.TableHead;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param options the options that the user supplied, compared when the job id is opened again
  * @param baseVersion the table's version when the job was planned; 0 if it did not exist
+ * @param base null if the table did not exist, and in a plan before format version 4
  * @param stages in topological order, with consecutive reserved index ranges from 0
  * @param rangeSize the number of consecutive batches that share a range record
  * @param chunkHashes the SHA-256 digest of each chunk of the batch inputs of all stages
@@ -30,6 +33,7 @@ public record JobPlan(
     TableDefinition definition,
     Map<String, String> properties,
     long baseVersion,
+    @Nullable PlannedBase base,
     @Nullable Rewrite rewrite,
     boolean readsTable,
     boolean isDeterministic,
@@ -43,6 +47,16 @@ public record JobPlan(
       RecordFormat.of("plan", JobPlan.class).withVersion1Upgrade(JobPlan::upgradeVersion1);
 
   static final RecordFormat<JsonNode> CHUNK_FORMAT = RecordFormat.of("chunk", JsonNode.class);
+
+  /**
+   * Returns whether {@code snapshot}, which is null in an empty table, is the job's base. If the
+   * plan has only its number, no other snapshot of {@code head} may have that number.
+   */
+  public boolean isBaseSnapshot(TableHead head, @Nullable Snapshot snapshot) {
+    return base == null
+        ? head.isOnlySnapshotOfVersion(snapshot, baseVersion)
+        : Objects.equals(base.snapshotId(), snapshot == null ? null : snapshot.snapshotId());
+  }
 
   /** Returns the number of batches in the stages that need no stage record. */
   public int batchCount() {

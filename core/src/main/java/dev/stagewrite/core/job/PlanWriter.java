@@ -111,6 +111,8 @@ record PlanWriter(Table table, int rangeSize) {
                 definition.mode(),
                 CheckScope.of(table.getLocation().getName(), List.of())),
             head.map(TableHead::getCurrentVersion).orElse(0L),
+            head.map(found -> PlannedBase.of(found.metadata(), definition.definition()))
+                .orElse(null),
             rewrite,
             definition.readsTable(),
             definition.isDeterministic(),

@@ -119,6 +119,12 @@ public record TableHead(
       return metadata.currentSnapshot();
     }
     long sequenceNumber = version == null ? 0 : version;
+    List<Long> snapshotIds = streamSnapshots(sequenceNumber).map(Snapshot::snapshotId).toList();
+    if (snapshotIds.size() > 1) {
+      throw StagewriteException.ofInvalidInput(
+          "Version %d of table %s is ambiguous: the snapshots %s have that sequence number",
+          sequenceNumber, metadata.location(), snapshotIds);
+    }
     return findSnapshot(sequenceNumber)
         .orElseThrow(
             () ->
@@ -128,13 +134,25 @@ public record TableHead(
   }
 
   /**
-   * Returns the snapshot of a version, or empty if it is not retained. Version 0 names none,
-   * because all snapshots of format version 1 have that sequence number.
+   * Returns a snapshot of a version, or empty if none is retained. Version 0 names none, because
+   * all snapshots of format version 1 have that sequence number.
    */
   public Optional<Snapshot> findSnapshot(long version) {
+    return streamSnapshots(version).findAny();
+  }
+
+  /**
+   * Returns whether {@code version} identifies {@code snapshot}, which is null in an empty table.
+   * Another engine's replacement of a table can get a sequence number that is in use.
+   */
+  public boolean isOnlySnapshotOfVersion(@Nullable Snapshot snapshot, long version) {
+    return (snapshot == null ? 0 : snapshot.sequenceNumber()) == version
+        && streamSnapshots(version).count() <= 1;
+  }
+
+  private Stream<Snapshot> streamSnapshots(long version) {
     return metadata.snapshots().stream()
-        .filter(snapshot -> version > 0 && snapshot.sequenceNumber() == version)
-        .findAny();
+        .filter(snapshot -> version > 0 && snapshot.sequenceNumber() == version);
   }
 
   /**

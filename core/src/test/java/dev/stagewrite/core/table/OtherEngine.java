@@ -11,10 +11,16 @@ import java.io.UncheckedIOException;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 
@@ -39,21 +45,42 @@ record OtherEngine(TestCatalog catalog, TestTable fixture, TableIdentifier ident
   }
 
   void appendRow(String row) {
+    changeTable(table -> table.newFastAppend().appendFile(writeRow(table, row)).commit());
+  }
+
+  /**
+   * Replaces the table as a REST client does whose query runs during {@code rivalAction}: its
+   * snapshot has no parent, and keeps the sequence number that it got before.
+   */
+  void replaceRows(String row, Runnable rivalAction) {
     changeTable(
         table -> {
-          Location location =
-              Location.parse(table.location()).resolve("data/" + UUID.randomUUID() + ".parquet");
-          fixture.table.writeFile(location, row.getBytes(UTF_8));
-          table
-              .newFastAppend()
-              .appendFile(
-                  DataFiles.builder(table.spec())
-                      .withPath(location.uri())
-                      .withFileSizeInBytes(row.length())
-                      .withRecordCount(1)
-                      .build())
-              .commit();
+          Transaction transaction =
+              catalog.backend.buildTable(identifier, table.schema()).replaceTransaction();
+          Snapshot snapshot = transaction.newFastAppend().appendFile(writeRow(table, row)).apply();
+          rivalAction.run();
+          changeTable(
+              current -> {
+                TableOperations operations = ((HasTableOperations) current).operations();
+                TableMetadata base = operations.current();
+                operations.commit(
+                    base,
+                    TableMetadata.buildFrom(base)
+                        .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
+                        .build());
+              });
         });
+  }
+
+  private DataFile writeRow(org.apache.iceberg.Table table, String row) {
+    Location location =
+        Location.parse(table.location()).resolve("data/" + UUID.randomUUID() + ".parquet");
+    fixture.table.writeFile(location, row.getBytes(UTF_8));
+    return DataFiles.builder(table.spec())
+        .withPath(location.uri())
+        .withFileSizeInBytes(row.length())
+        .withRecordCount(1)
+        .build();
   }
 
   /** In a partitioned table, {@code dataFile} must be in the partition eu. */

@@ -6,6 +6,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
 import java.util.Map;
+import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param metadataFile null unless the version is not published
  * @param version null for the current version of the metadata, and 0 for none
+ * @param snapshotId pins the snapshot, since two can have one version; null to select by {@code
+ *     version}
  * @param jobId the job whose result is {@code t}, and whose inputs are visible; null if {@code t}
  *     is the whole version
  * @param baseVersion the version that is visible as {@code base} beside a job's result
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Inspection(
     @Nullable Location metadataFile,
     @Nullable Long version,
+    @Nullable Long snapshotId,
     @Nullable String jobId,
     long baseVersion,
     int rowLimit) {
@@ -38,16 +42,24 @@ public record Inspection(
 
   /** Returns the inspection of a published version. */
   public static Inspection ofVersion(long version, int rowLimit) {
-    return new Inspection(null, version, null, 0, rowLimit);
+    return new Inspection(null, version, null, null, 0, rowLimit);
+  }
+
+  /** Returns the inspection of a published snapshot. */
+  public static Inspection ofSnapshot(
+      Snapshot snapshot, @Nullable String jobId, long baseVersion, int rowLimit) {
+    long version = snapshot.sequenceNumber();
+    // Version 0 would mean no table, and is the number of every snapshot of format version 1.
+    return new Inspection(
+        null, version == 0 ? null : version, snapshot.snapshotId(), jobId, baseVersion, rowLimit);
   }
 
   /**
    * Returns the inspection of a retained version of {@code table}, or of its current snapshot if
-   * {@code version} is null. A snapshot of format version 1 has no number by which to pin it.
+   * {@code version} is null.
    */
   public static Inspection ofTable(Table table, @Nullable Long version, int rowLimit) {
-    long sequenceNumber = table.loadHead().getSnapshot(version).sequenceNumber();
-    return new Inspection(null, sequenceNumber == 0 ? null : sequenceNumber, null, 0, rowLimit);
+    return ofSnapshot(table.loadHead().getSnapshot(version), null, 0, rowLimit);
   }
 
   /** Returns an inspection that reads only the inputs of its request, and not its table. */
@@ -58,7 +70,8 @@ public record Inspection(
   /** Returns the inspection of the version that a job would publish. */
   public static Inspection ofProposal(
       String jobId, VersionChecker.Proposal proposal, int rowLimit) {
-    return new Inspection(proposal.metadataFile(), null, jobId, proposal.baseVersion(), rowLimit);
+    return new Inspection(
+        proposal.metadataFile(), null, null, jobId, proposal.baseVersion(), rowLimit);
   }
 
   /** Returns a request with a new job id. */

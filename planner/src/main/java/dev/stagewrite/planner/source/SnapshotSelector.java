@@ -46,7 +46,7 @@ final class SnapshotSelector {
     }
     if (snapshots.size() > 1) {
       throw StagewriteException.ofInvalidInput(
-          "Version '%s' of input '%s' is ambiguous: it is both a number and a name. Give one of the snapshot ids %s",
+          "Version '%s' of input '%s' is ambiguous: several snapshots have it as their number or name. Give one of the snapshot ids %s",
           version, inputName, snapshots.stream().map(Snapshot::snapshotId).toList());
     }
     return snapshots.get(0);

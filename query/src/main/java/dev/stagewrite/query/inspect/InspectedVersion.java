@@ -20,6 +20,7 @@ import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.planner.source.TruncatedSource;
 import dev.stagewrite.planner.source.UnprunedInputs;
 import dev.stagewrite.sql.guard.TruncatingCasts;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,10 +53,7 @@ final class InspectedVersion {
         file == null
             ? CommitHistory.loadHead(table).metadata()
             : Table.parseMetadata(file, table.getStore().readObject(file));
-    snapshot =
-        inspection.version() == null
-            ? metadata.currentSnapshot()
-            : findSnapshot(inspection.version());
+    snapshot = selectSnapshot();
     job = inspection.jobId() == null ? null : Job.load(table, inspection.jobId());
     resultFilter = job == null ? dataFile -> false : ResultFiles.createFilter(job);
   }
@@ -65,14 +63,30 @@ final class InspectedVersion {
         environment, request.table(), Objects.requireNonNull(request.inspection()));
   }
 
+  private Snapshot selectSnapshot() {
+    Long snapshotId = inspection.snapshotId();
+    if (snapshotId != null) {
+      return selectSnapshot(
+          candidate -> candidate.snapshotId() == snapshotId,
+          "version %s with snapshotId=%d".formatted(inspection.version(), snapshotId));
+    }
+    return inspection.version() == null
+        ? metadata.currentSnapshot()
+        : findSnapshot(inspection.version());
+  }
+
+  private Snapshot selectSnapshot(Predicate<Snapshot> isSelected, String description) {
+    List<Snapshot> snapshots = metadata.snapshots().stream().filter(isSelected).toList();
+    if (snapshots.size() != 1) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s has %s %s",
+          table.getLocation(), snapshots.isEmpty() ? "no" : "several snapshots of", description);
+    }
+    return snapshots.get(0);
+  }
+
   private Snapshot findSnapshot(long version) {
-    return metadata.snapshots().stream()
-        .filter(candidate -> candidate.sequenceNumber() == version)
-        .findAny()
-        .orElseThrow(
-            () ->
-                StagewriteException.ofInvalidInput(
-                    "Table %s has no version %d", table.getLocation(), version));
+    return selectSnapshot(candidate -> candidate.sequenceNumber() == version, "version " + version);
   }
 
   Table getTable() {

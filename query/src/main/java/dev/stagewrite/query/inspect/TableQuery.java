@@ -103,14 +103,16 @@ public final class TableQuery implements QueryEvaluator {
           jobId, new Committer(Job.load(table, jobId)).proposeVersion(), rowLimit);
     }
     long version = Committer.getOutcome(jobId, outcome.get()).version();
-    return new Inspection(
-        null, version, jobId, findReplacedVersion(table, jobId, version), rowLimit);
+    TableHead head = table.loadHead();
+    Snapshot snapshot = head.findSnapshotOfJob(jobId).orElseGet(() -> head.getSnapshot(version));
+    return Inspection.ofSnapshot(
+        snapshot, jobId, findReplacedVersion(table, head, jobId, snapshot), rowLimit);
   }
 
   /** An overwrite has no parent, so the log of current snapshots shows what it replaced. */
-  private static long findReplacedVersion(Table table, String jobId, long version) {
-    TableHead head = table.loadHead();
-    Snapshot snapshot = head.getSnapshot(version);
+  private static long findReplacedVersion(
+      Table table, TableHead head, String jobId, Snapshot snapshot) {
+    long version = snapshot.sequenceNumber();
     Optional<Snapshot> replaced =
         Optional.ofNullable(snapshot.parentId())
             .or(

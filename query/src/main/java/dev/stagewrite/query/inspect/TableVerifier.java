@@ -80,8 +80,7 @@ public final class TableVerifier {
                 PinnedInput.ofIceberg(PinnedInput.TABLE_NAME, schema, List.of()).columns())
             : null;
 
-    Inspection inspection =
-        new Inspection(null, snapshot.sequenceNumber(), shouldRerun ? jobId : null, 0, 0);
+    Inspection inspection = Inspection.ofSnapshot(snapshot, shouldRerun ? jobId : null, 0, 0);
     ManifestVerifier verifier =
         new ManifestVerifier(new InspectedVersion(environment, location, inspection));
     List<Slice> slices =

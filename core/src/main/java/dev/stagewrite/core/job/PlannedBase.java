@@ -1,0 +1,47 @@
+package dev.stagewrite.core.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.table.TableDefinition;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table, snapshot and definition on which a job was planned. A version number identifies none
+ * of them: a later table repeats it, and another engine can reuse it or alter the table under it.
+ *
+ * @param snapshotId null if the table had no snapshot
+ * @param schemaJson null if it equals the job's schema
+ */
+public record PlannedBase(
+    String tableUuid,
+    @Nullable Long snapshotId,
+    int formatVersion,
+    int lastColumnId,
+    int specId,
+    @Nullable JsonNode schemaJson) {
+
+  static PlannedBase of(TableMetadata metadata, TableDefinition jobDefinition) {
+    Snapshot snapshot = metadata.currentSnapshot();
+    Schema schema = metadata.schema();
+    return new PlannedBase(
+        metadata.uuid(),
+        snapshot == null ? null : snapshot.snapshotId(),
+        metadata.formatVersion(),
+        metadata.lastColumnId(),
+        metadata.defaultSpecId(),
+        schema.sameSchema(SchemaParser.fromJson(jobDefinition.schemaJson()))
+            ? null
+            : Json.decodeValue(SchemaParser.toJson(schema).getBytes(UTF_8), JsonNode.class));
+  }
+
+  /** Returns the schema that the table had, for the job with {@code jobSchema}. */
+  public Schema parseSchema(Schema jobSchema) {
+    return schemaJson == null ? jobSchema : SchemaParser.fromJson(schemaJson);
+  }
+}
