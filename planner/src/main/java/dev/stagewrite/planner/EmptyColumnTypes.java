@@ -49,7 +49,7 @@ final class EmptyColumnTypes {
           (name, source) -> {
             if (source instanceof TextSource text
                 && text.getColumns().stream()
-                    .anyMatch(column -> column.type().equals(SqlType.NULL))) {
+                    .anyMatch(column -> column.type().containsType(SqlType.NULL::equals))) {
               replacements.put(name, text.withEmptyColumnTypes(readPreviousTypes(identity, name)));
             }
           });

@@ -243,14 +243,7 @@ public final class QueryPlanner {
                 otherSources,
                 others ->
                     planSources(
-                        request,
-                        identity,
-                        session,
-                        engine,
-                        query.lowering().apply(inputs, others),
-                        inputs,
-                        others,
-                        graphPlanner)));
+                        request, identity, session, engine, query, inputs, others, graphPlanner)));
   }
 
   /** Plans the request over its opened inputs, {@code sources}, which it modifies. */
@@ -259,7 +252,7 @@ public final class QueryPlanner {
       TableIdentity identity,
       Session session,
       Engine engine,
-      SelectStatement requested,
+      SourceQuery sourceQuery,
       Map<String, InputSource> sources,
       Map<String, InputSource> otherSources,
       Function<GraphRequest, PlannedGraph> graphPlanner) {
@@ -267,6 +260,10 @@ public final class QueryPlanner {
     boolean keepsNanoseconds = TableProperties.supportsNanoseconds(head, request.properties());
     Map<String, InputSource> allSources = Map.copyOf(sources);
     sources.putAll(otherSources);
+    sourceQuery.retyping().accept(sources);
+    SelectStatement requested =
+        TextSource.explainEmptyColumns(
+            sources.values(), () -> sourceQuery.lowering().apply(sources));
     TruncatedSource.truncateColumns(
         sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, requested.sql(), inputs));
     SelectStatement original = BinaryTextSource.readEncodedColumns(engine, requested, sources);

@@ -89,7 +89,7 @@ class RowStatementTest {
           UPDATE stagewrite_target AS t SET note = t::VARCHAR | INVALID_INPUT | whole row
           DELETE FROM stagewrite_target AS t WHERE COLUMNS('id') = 1 | INVALID_INPUT | COLUMNS
           DELETE FROM stagewrite_target AS t WHERE id IN (FROM read_csv('ids.csv')) | INVALID_INPUT | read_csv
-          UPDATE stagewrite_target AS t SET id = note | DATA_ERROR | Could not convert string
+          UPDATE stagewrite_target AS t SET id = note | DATA_ERROR | Column 'id' has the value e
           UPDATE stagewrite_target AS t SET amount = s.amount FROM s WHERE t.day = s.day | DATA_ERROR | Several source rows
           MERGE INTO stagewrite_target AS t USING (VALUES (5, 0), (5, 1)) s(id, n) ON t.id = s.id WHEN MATCHED AND n = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = n | DATA_ERROR | updates it to id=5. Reduce
           MERGE INTO stagewrite_target AS t USING s ON t.id = s.id WHEN NOT MATCHED AND s.id = 333 THEN ERROR concat('unknown ', s.id) | DATA_ERROR | unknown 333

@@ -53,7 +53,8 @@ public record TextOptions(TextFormat.Kind kind, String inputName, List<String> o
     }
   }
 
-  private static boolean isSupportedType(String text, boolean isCsv) {
+  /** Returns whether a column can be read as the type {@code text}. */
+  public static boolean isSupportedType(String text, boolean isCsv) {
     try {
       return !parseType(text)
           .containsType(

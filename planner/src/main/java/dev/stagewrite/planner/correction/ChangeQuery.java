@@ -8,6 +8,9 @@ import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.IcebergTypes;
+import dev.stagewrite.planner.assignment.Assignments;
+import dev.stagewrite.planner.assignment.Assignments.Assignment;
+import dev.stagewrite.planner.assignment.TextRetyper;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundPlan;
@@ -17,6 +20,7 @@ import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.sql.statement.RowChange.Clause;
 import dev.stagewrite.sql.statement.RowChange.Match;
 import dev.stagewrite.sql.statement.StatementParser;
+import dev.stagewrite.sql.statement.TokenReader;
 import dev.stagewrite.sql.syntax.FromItem;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.Query;
@@ -32,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -108,24 +111,17 @@ public final class ChangeQuery {
         engine, SyntaxPrinter.formatQuery(engine, nodes.withBody(select.withItems(items))));
   }
 
+  /** Replaces the text inputs among {@code sources} whose inferred types would change text. */
+  public void retypeInputs(Map<String, InputSource> sources) {
+    TextRetyper.retypeForStatement(engine, context -> toAssignments(bindClauses(context)), sources);
+  }
+
   /** Binds the statement over all sources, and returns the SELECT of its row changes. */
-  public SelectStatement lowerStatement(
-      Map<String, InputSource> inputs, Map<String, InputSource> otherSources) {
-    Map<String, List<Column>> schemas = new TreeMap<>();
-    Stream.of(inputs, otherSources)
-        .forEach(
-            sources -> sources.forEach((name, input) -> schemas.put(name, input.getColumns())));
-    List<Column> baseColumns = requireNonNull(schemas.get(BaseVersion.INPUT_NAME));
+  public SelectStatement lowerStatement(Map<String, InputSource> sources) {
     return SelectStatement.parse(
         engine,
         AnalysisContext.useEmptyTables(
-            engine,
-            text,
-            schemas,
-            context -> {
-              validateText();
-              return formatSelect(context, baseColumns);
-            }));
+            engine, text, TextRetyper.listSchemas(sources), this::formatSelect));
   }
 
   /** Lets DuckDB bind the user's own text, so that an error names nothing that is generated. */
@@ -139,7 +135,23 @@ public final class ChangeQuery {
     }
   }
 
-  private String formatSelect(AnalysisContext context, List<Column> baseColumns) {
+  /**
+   * The clauses of a valid statement.
+   *
+   * @param rows the SQL of each column, for each clause that writes a row
+   */
+  private record BoundClauses(
+      String withClause,
+      ClauseValues values,
+      Map<Match, UnaryOperator<List<String>>> qualifiers,
+      Map<Clause, List<String>> rows) {}
+
+  private static List<Column> getBaseColumns(AnalysisContext context) {
+    return requireNonNull(context.getInputs().get(BaseVersion.INPUT_NAME));
+  }
+
+  private BoundClauses bindClauses(AnalysisContext context) {
+    validateText();
     String withClause =
         removeSuffix(
             SyntaxPrinter.formatQuery(engine, createSelect(null).withCtes(statement.ctes())));
@@ -150,7 +162,7 @@ public final class ChangeQuery {
                 context.withSql(withClause + "SELECT * FROM " + formatSource()));
     ClauseValues values = createValues(sourceColumns);
     Map<Match, UnaryOperator<List<String>>> qualifiers =
-        createQualifiers(withClause, baseColumns, sourceColumns);
+        createQualifiers(withClause, getBaseColumns(context), sourceColumns);
     Map<Clause, List<String>> rows = new HashMap<>();
     statement.clauses().stream()
         .filter(ClauseValues::isWriting)
@@ -160,6 +172,41 @@ public final class ChangeQuery {
                     clause,
                     requireNonNull(qualifiers.get(clause.match()))
                         .apply(values.formatValues(clause))));
+    return new BoundClauses(withClause, values, qualifiers, rows);
+  }
+
+  private Assignments toAssignments(BoundClauses bound) {
+    List<Assignment> values = new ArrayList<>();
+    List<String> conditions = new ArrayList<>();
+    for (Clause clause : statement.clauses()) {
+      List<String> row = bound.rows.getOrDefault(clause, List.of());
+      for (int index = 0; index < row.size(); index++) {
+        values.add(new Assignment(row.get(index), columns.get(index)));
+      }
+      if (clause.condition() != null) {
+        conditions.addAll(
+            requireNonNull(bound.qualifiers.get(clause.match()))
+                .apply(List.of(formatExpression(clause.condition()))));
+      }
+    }
+    return new Assignments(
+        bound.withClause,
+        values.stream().distinct().toList(),
+        conditions,
+        "FROM " + formatTables());
+  }
+
+  private String formatSelect(AnalysisContext context) {
+    BoundClauses bound = bindClauses(context);
+    Map<String, SqlType> types = writesRows ? bound.values.listColumnTypes() : Map.of();
+    Assignments assignments = toAssignments(bound);
+    Map<Assignment, String> conversions =
+        assignments
+            .withValues(
+                assignments.values().stream()
+                    .filter(item -> !item.column().type().equals(types.get(item.value())))
+                    .toList())
+            .convertValues(context);
     StringJoiner innerItems = new StringJoiner(", ");
     innerItems.add(target + "." + ChangeColumns.FILE_ID).add(target + "." + ChangeColumns.POSITION);
     StringJoiner items = new StringJoiner(", ");
@@ -168,7 +215,7 @@ public final class ChangeQuery {
     boolean hasDelete =
         statement.clauses().stream()
             .anyMatch(clause -> clause.action() instanceof RowChange.Delete);
-    Map<Integer, String> copiedColumns = findCopiedColumns(values, rows.values());
+    Map<Integer, String> copiedColumns = findCopiedColumns(types, bound.rows.values());
     List<Integer> packedIndexes = new ArrayList<>();
     for (int index = 0; writesRows && index < columns.size(); index++) {
       String value = "stagewrite_value_" + index;
@@ -182,7 +229,7 @@ public final class ChangeQuery {
       }
       items.add(value + " AS " + Sql.quoteIdentifier(columns.get(index).name()));
     }
-    if (writesRows && RowLineage.isInColumns(baseColumns)) {
+    if (writesRows && RowLineage.isInColumns(getBaseColumns(context))) {
       innerItems.add(RowLineage.formatRowId(target + ".") + " AS stagewrite_row_id");
       items.add("stagewrite_row_id AS " + MetadataColumns.ROW_ID.name());
     }
@@ -192,12 +239,12 @@ public final class ChangeQuery {
                 clause ->
                     formatClause(
                         clause,
-                        requireNonNull(qualifiers.get(clause.match())),
-                        formatChange(rows.get(clause), packedIndexes)))
+                        requireNonNull(bound.qualifiers.get(clause.match())),
+                        formatChange(bound.rows.get(clause), packedIndexes, conversions)))
             .collect(Collectors.joining());
     return "%sSELECT %s FROM (SELECT %s, CASE%s END AS %s FROM %s)%s"
         .formatted(
-            withClause,
+            bound.withClause,
             items,
             innerItems,
             clauses,
@@ -228,7 +275,16 @@ public final class ChangeQuery {
         schema,
         statement.target().getName(),
         sourceName,
-        sourceName.isEmpty() ? List.of() : sourceColumns);
+        sourceName.isEmpty() ? List.of() : sourceColumns,
+        isByPosition());
+  }
+
+  private boolean isByPosition() {
+    TokenReader reader = new TokenReader(text);
+    do {
+      reader.readUntil("BY");
+    } while (reader.skipPhrase("BY") && !reader.isAt("POSITION"));
+    return !reader.isAtEnd();
   }
 
   /** Returns, for each kind of clause, the function that keeps its expressions in their scope. */
@@ -264,9 +320,8 @@ public final class ChangeQuery {
    * its values.
    */
   private Map<Integer, String> findCopiedColumns(
-      ClauseValues values, Collection<List<String>> rows) {
+      Map<String, SqlType> types, Collection<List<String>> rows) {
     Map<Integer, String> copiedColumns = new HashMap<>();
-    Map<String, SqlType> types = rows.isEmpty() ? Map.of() : values.listColumnTypes();
     for (int index = 0; index < columns.size(); index++) {
       int columnIndex = index;
       List<String> texts = rows.stream().map(row -> row.get(columnIndex)).distinct().toList();
@@ -367,13 +422,15 @@ public final class ChangeQuery {
    *
    * @param row null if the clause writes none
    */
-  private String formatChange(@Nullable List<String> row, List<Integer> packedIndexes) {
+  private String formatChange(
+      @Nullable List<String> row,
+      List<Integer> packedIndexes,
+      Map<Assignment, String> conversions) {
     StringJoiner fields = new StringJoiner(", ", "struct_pack(", ")");
     fields.add("is_written := " + (row != null));
     for (int index : packedIndexes) {
-      fields.add(
-          "value_%s := CAST(%s AS %s)"
-              .formatted(index, row == null ? "NULL" : row.get(index), columns.get(index).type()));
+      Assignment value = new Assignment(row == null ? "NULL" : row.get(index), columns.get(index));
+      fields.add("value_" + index + " := " + conversions.getOrDefault(value, value.formatCast()));
     }
     return fields.toString();
   }

@@ -26,13 +26,15 @@ import org.apache.iceberg.types.Types;
  * @param targetName the alias of the table, which has {@code schema}
  * @param sourceName the alias of the source of a MERGE; empty if that is a join, or if it has none
  * @param sourceColumns the columns of {@code sourceName}
+ * @param isByPosition whether the statement says BY POSITION
  */
 record ClauseValues(
     Engine engine,
     Schema schema,
     String targetName,
     String sourceName,
-    List<Column> sourceColumns) {
+    List<Column> sourceColumns,
+    boolean isByPosition) {
   static boolean isWriting(Clause clause) {
     return !(clause.action() instanceof RowChange.Delete
         || clause.action() instanceof RowChange.DoNothing
@@ -95,6 +97,8 @@ record ClauseValues(
       if (action.equals(new RowChange.UpdateAll(true))
           || action.equals(new RowChange.InsertAll(true))) {
         names = sourceColumns.stream().map(Column::name).toList();
+      } else if (!isByPosition) {
+        checkColumnOrder(names);
       }
     }
     Map<String, SqlExpression> assignments = new HashMap<>();
@@ -102,6 +106,20 @@ record ClauseValues(
       assignments.put(SqlTypes.foldName(names.get(index)), values.get(index));
     }
     return assignments;
+  }
+
+  /** DuckDB matches all columns by position, and Spark by name. */
+  private void checkColumnOrder(List<String> targetNames) {
+    List<String> foldedNames = targetNames.stream().map(SqlTypes::foldName).toList();
+    for (int index = 0; index < sourceColumns.size(); index++) {
+      String name = sourceColumns.get(index).name();
+      int targetIndex = foldedNames.indexOf(SqlTypes.foldName(name));
+      if (targetIndex >= 0 && targetIndex != index) {
+        throw StagewriteException.ofInvalidInput(
+            "A clause of MERGE that writes all columns is ambiguous: '%s' is column %d of the source, but column %d of the table. Write UPDATE BY NAME and INSERT BY NAME, or BY POSITION",
+            name, index + 1, targetIndex + 1);
+      }
+    }
   }
 
   /** Saves {@link ClauseScope} one binding for each plain column of a long INSERT. */

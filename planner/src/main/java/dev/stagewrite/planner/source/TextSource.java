@@ -23,6 +23,7 @@ import dev.stagewrite.parquet.predicate.ValueRange;
 import dev.stagewrite.planner.source.text.TextSchema;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -106,12 +108,13 @@ public final class TextSource implements InputSource {
             .toList();
   }
 
-  private TextSource(TextSource source, List<Column> columns) {
+  private TextSource(
+      TextSource source, List<Column> columns, TextSchema schema, TextFormat format) {
     this.columns = columns;
     options = source.options;
     excludedFileCount = source.excludedFileCount;
-    schema = source.schema;
-    format = source.format;
+    this.schema = schema;
+    this.format = format;
     files = source.files;
     directoryNames.addAll(source.directoryNames);
   }
@@ -126,11 +129,101 @@ public final class TextSource implements InputSource {
         columns.stream()
             .map(
                 column ->
-                    column.type().equals(SqlType.NULL)
-                        ? new Column(
-                            column.name(), typesByName.getOrDefault(column.name(), SqlType.NULL))
-                        : column)
+                    new Column(
+                        column.name(),
+                        fillEmptyTypes(column.type(), typesByName.get(column.name()))))
+            .toList(),
+        schema,
+        format);
+  }
+
+  private static SqlType fillEmptyTypes(SqlType type, @Nullable SqlType known) {
+    if (known == null || type.equals(SqlType.NULL)) {
+      return known == null ? type : known;
+    }
+    return type.withChildren(
+        type.getChildren().stream()
+            .map(
+                child ->
+                    new SqlType.Field(
+                        child.name(),
+                        fillEmptyTypes(
+                            child.type(), known.findChildType(child.name()).orElse(null))))
             .toList());
+  }
+
+  /** Returns the stored columns that have no declared type. */
+  public List<Column> listInferredColumns() {
+    return schema.columns().stream()
+        .filter(column -> options.findType(column.name()).isEmpty())
+        .toList();
+  }
+
+  /** Returns whether a JSON value can be read as {@code type}. */
+  public static boolean canReadJsonAs(SqlType type) {
+    return TextOptions.isSupportedType(type.toString(), /* isCsv= */ false);
+  }
+
+  /**
+   * Returns this input, whose files are read with {@code typesByName} in place of inferred types.
+   */
+  public TextSource withStoredTypes(Map<String, SqlType> typesByName) {
+    UnaryOperator<List<Column>> replaceTypes =
+        list ->
+            list.stream()
+                .map(
+                    column ->
+                        new Column(
+                            column.name(), typesByName.getOrDefault(column.name(), column.type())))
+                .toList();
+    Map<String, String> ambiguities = new HashMap<>(schema.ambiguities());
+    if (options.kind() == TextFormat.Kind.CSV) {
+      // Every cell has only one reading as text.
+      ambiguities.keySet().removeAll(typesByName.keySet());
+    }
+    return new TextSource(
+        this,
+        columns.stream()
+            .map(
+                column ->
+                    new Column(
+                        column.name(),
+                        fillEmptyTypes(
+                            typesByName.getOrDefault(column.name(), column.type()), column.type())))
+            .toList(),
+        new TextSchema(
+            replaceTypes.apply(schema.columns()),
+            ambiguities,
+            schema.dialects(),
+            schema.textReasons(),
+            schema.header()),
+        new TextFormat(
+            format.kind(),
+            format.options(),
+            replaceTypes.apply(format.columns()),
+            format.timeZone(),
+            format.dialects(),
+            format.textReasons()));
+  }
+
+  /**
+   * Returns the refusal of a statement that needs both {@code column}'s type and {@code textType}.
+   */
+  public StagewriteException createTypeConflict(Column column, SqlType textType) {
+    return StagewriteException.ofInvalidInput(
+        "Column '%s' of %s input '%s' is ambiguous: the statement assigns it to text or compares it with text, which its inferred type %s can change. Pass %s for the file's own characters, or %s for the converted values",
+        column.name(),
+        options.kind(),
+        options.inputName(),
+        column.type(),
+        options.formatTypeArgument(column.name(), formatDeclaredType(textType)),
+        options.formatTypeArgument(column.name(), formatDeclaredType(column.type())));
+  }
+
+  private static String formatDeclaredType(SqlType type) {
+    return type.toString()
+        .replace(SqlType.NULL.toString(), "VARCHAR")
+        .replace(SqlType.TIMESTAMPTZ.toString(), "TIMESTAMPTZ");
   }
 
   /** {@code InputSplitter} never divides a file that has one row group. */

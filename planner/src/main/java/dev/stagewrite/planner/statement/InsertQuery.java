@@ -4,10 +4,13 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
+import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.IcebergTypes;
+import dev.stagewrite.planner.assignment.Assignments;
+import dev.stagewrite.planner.assignment.Assignments.Assignment;
+import dev.stagewrite.planner.assignment.TextRetyper;
 import dev.stagewrite.planner.source.InputSource;
-import dev.stagewrite.planner.source.TextSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
@@ -18,68 +21,134 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** The query of an INSERT, which is converted to the columns and types of {@code schema}. */
 final class InsertQuery {
+  private static final Pattern SUBQUERY_PATTERN = Pattern.compile("(?is)\\(.*\\bFROM\\b");
 
   private final Engine engine;
   private final Statement.Insert insert;
   private final Schema schema;
+  private final @Nullable ValueList valueList;
   private final SelectStatement statement;
 
   InsertQuery(Engine engine, String sql, Schema schema) {
     this.engine = engine;
     this.schema = schema;
     insert = (Statement.Insert) StatementParser.parseStatement(engine, sql);
-    statement = SelectStatement.parse(engine, castValues());
+    valueList = parseValueList();
+    statement =
+        SelectStatement.parse(
+            engine,
+            valueList == null ? insert.query() : valueList.formatQuery(Assignment::formatCast));
+  }
+
+  /**
+   * The rows of a VALUES list, whose values would otherwise get the common type of their column.
+   */
+  private record ValueList(String withClause, List<List<Assignment>> rows) {
+    String formatQuery(Function<Assignment, String> converter) {
+      return rows.stream()
+          .map(row -> row.stream().map(converter).collect(Collectors.joining(", ", "(", ")")))
+          .collect(Collectors.joining(", ", withClause + " VALUES ", ""));
+    }
+
+    /** Returns the values that can have a subquery or a struct. A long list is mostly others. */
+    Assignments toAssignments() {
+      return new Assignments(
+          withClause,
+          rows.stream()
+              .flatMap(List::stream)
+              .filter(
+                  item ->
+                      item.column()
+                              .type()
+                              .containsType(type -> type.getKind() == SqlType.Kind.STRUCT)
+                          || SUBQUERY_PATTERN.matcher(item.value()).find())
+              .distinct()
+              .toList(),
+          List.of(),
+          "");
+    }
   }
 
   SelectStatement getStatement() {
     return statement;
   }
 
+  void retypeInputs(Map<String, InputSource> sources) {
+    TextRetyper.retypeForStatement(
+        engine,
+        context ->
+            valueList == null
+                ? toAssignments(
+                    statement.sql(),
+                    findTargets(RewritePipeline.describeQuery(context.withSql(statement.sql()))))
+                : valueList.toAssignments(),
+        sources);
+  }
+
   /** Returns the query whose result the job writes. */
   SelectStatement assignColumns(Map<String, InputSource> sources) {
-    Map<String, List<Column>> schemas = new TreeMap<>();
-    sources.forEach((name, source) -> schemas.put(name, source.getColumns()));
-    String rewrittenSql =
-        TextSource.explainEmptyColumns(
-            sources.values(), () -> RewritePipeline.rewriteSql(engine, statement.sql(), schemas));
-    List<Column> results =
+    return SelectStatement.parse(
+        engine,
         AnalysisContext.useEmptyTables(
-            engine,
-            rewrittenSql,
-            schemas,
-            context -> engine.describeQuery(Sql.formatSubquery(rewrittenSql)));
-    List<Column> targets =
-        findTargets(
-            insert.isByName() ? results.stream().map(Column::name).toList() : insert.columns(),
-            results.size());
+            engine, statement.sql(), TextRetyper.listSchemas(sources), this::formatSelect));
+  }
+
+  private String formatSelect(AnalysisContext context) {
+    List<Column> results = RewritePipeline.describeQuery(context);
+    List<Column> targets = findTargets(results);
+    String sql = statement.sql();
+    if (valueList != null) {
+      Map<Assignment, String> values = valueList.toAssignments().convertValues(context);
+      sql = valueList.formatQuery(value -> values.getOrDefault(value, value.formatCast()));
+    }
+    Assignments assignments = toAssignments(sql, targets);
+    Map<Assignment, String> conversions =
+        assignments
+            .withValues(
+                IntStream.range(0, targets.size())
+                    .filter(index -> !results.get(index).type().equals(targets.get(index).type()))
+                    .mapToObj(assignments.values()::get)
+                    .toList())
+            .convertValues(context);
     StringJoiner items = new StringJoiner(", ");
     for (Column column : IcebergTypes.toColumns(schema)) {
       String name = Sql.quoteIdentifier(column.name());
       int index = targets.indexOf(column);
-      items.add(
-          index >= 0 && results.get(index).type().equals(column.type())
-              ? name
-              : formatCast(index < 0 ? formatDefault(column) : "inserted." + name, column)
-                  + " AS "
-                  + name);
+      String value =
+          index < 0
+              ? new Assignment(formatDefault(column), column).formatCast()
+              : conversions.get(assignments.values().get(index));
+      items.add(value == null ? name : value + " AS " + name);
     }
-    return SelectStatement.parse(
-        engine,
-        "SELECT %s FROM (%s) AS inserted(%s)"
-            .formatted(
-                items,
-                statement.sql(),
-                targets.stream()
-                    .map(column -> Sql.quoteIdentifier(column.name()))
-                    .collect(Collectors.joining(", "))));
+    return "SELECT " + items + " " + assignments.fromClause();
+  }
+
+  private static Assignments toAssignments(String sql, List<Column> targets) {
+    return new Assignments(
+        "",
+        targets.stream()
+            .map(column -> new Assignment("inserted." + Sql.quoteIdentifier(column.name()), column))
+            .toList(),
+        List.of(),
+        targets.stream()
+            .map(column -> Sql.quoteIdentifier(column.name()))
+            .collect(Collectors.joining(", ", "FROM (" + sql + ") AS inserted(", ")")));
+  }
+
+  private List<Column> findTargets(List<Column> results) {
+    return findTargets(
+        insert.isByName() ? results.stream().map(Column::name).toList() : insert.columns(),
+        results.size());
   }
 
   /** Returns the columns {@code names}, or all if there is none. */
@@ -111,38 +180,42 @@ final class InsertQuery {
     return targets;
   }
 
-  /** Casts each value of a VALUES list, which would otherwise get the common type of its column. */
-  private String castValues() {
+  /** Returns null unless the query is one VALUES list, which may be in parentheses. */
+  private @Nullable ValueList parseValueList() {
     TokenReader reader = new TokenReader(insert.query());
     String withClause = reader.readWithClause();
-    if (insert.isByName() || !reader.skipPhrase("VALUES")) {
-      return insert.query();
+    while (reader.isAt("(")) {
+      TokenReader content = reader.readParentheses();
+      if (!reader.isAtEnd()) {
+        return null;
+      }
+      reader = content;
+      withClause = withClause.isEmpty() ? reader.readWithClause() : withClause;
     }
-    StringJoiner rows = new StringJoiner(", ", withClause + " VALUES ", "");
+    if (insert.isByName() || !reader.skipPhrase("VALUES")) {
+      return null;
+    }
+    List<List<Assignment>> rows = new ArrayList<>();
     for (TokenReader row : reader.readElements()) {
       List<String> values =
           row.readParentheses().readElements().stream().map(TokenReader::readText).toList();
       if (!row.isAtEnd()) {
         // With ORDER BY, LIMIT or UNION, the list is an ordinary query.
-        return insert.query();
+        return null;
       }
       List<Column> targets = findTargets(insert.columns(), values.size());
       rows.add(
           IntStream.range(0, values.size())
               .mapToObj(
                   index ->
-                      formatCast(
+                      new Assignment(
                           values.get(index).equalsIgnoreCase("DEFAULT")
                               ? formatDefault(targets.get(index))
                               : values.get(index),
                           targets.get(index)))
-              .collect(Collectors.joining(", ", "(", ")")));
+              .toList());
     }
-    return rows.toString();
-  }
-
-  private static String formatCast(String value, Column column) {
-    return "CAST(%s AS %s)".formatted(value, column.type());
+    return new ValueList(withClause, rows);
   }
 
   private String formatDefault(Column column) {

@@ -7,6 +7,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.plan.Session;
 import dev.stagewrite.planner.QueryPlanner;
+import dev.stagewrite.planner.assignment.TextRetyper;
 import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputLocator;
@@ -22,6 +23,7 @@ import dev.stagewrite.sql.syntax.QueryBody;
 import dev.stagewrite.sql.syntax.SqlParser;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import dev.stagewrite.sql.syntax.TableSource;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,7 @@ final class InspectedQuery {
         new TreeMap<>(version == null ? Map.of() : version.openSources(engine, sql, request.sql()));
     if (!request.inputs().isEmpty()) {
       sources.putAll(openInputs(engine, sql, Map.copyOf(sources)));
+      TextRetyper.retypeForQuery(engine, sql, List.of(), sources);
       TruncatedSource.truncateColumns(
           sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, sql, inputs));
     }

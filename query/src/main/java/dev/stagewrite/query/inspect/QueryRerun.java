@@ -129,8 +129,9 @@ final class QueryRerun {
         if (input.textFormat() != null) {
           // A value need not fit the type of a column that the job did not read.
           columnNames.retainAll(getColumnsRead.apply(plannedInput));
+        } else {
+          source.ifPresent(opened -> columnNames.removeIf(name -> !isReadable(opened, name)));
         }
-        source.ifPresent(opened -> columnNames.removeIf(name -> !isReadable(opened, name)));
         inputs.add(
             fetcher.fetchInput(
                 input.withFilters(List.of()),

@@ -35,6 +35,9 @@ public record BoundExpression(
   /** The column {@code index} of an operator's input, or a parameter of a lambda. */
   public record Reference(int index) implements Form {}
 
+  /** The column {@code index} of some operator. Only the argument of a table function has one. */
+  public record UnresolvedReference(int index) implements Form {}
+
   /** A constant. {@code text} is empty for NULL, and {@code [a, b]} for a nested value. */
   public record Constant(boolean isNull, String text) implements Form {}
 

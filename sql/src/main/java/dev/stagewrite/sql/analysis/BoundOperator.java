@@ -77,8 +77,15 @@ public record BoundOperator(
   public record CteScan(int cteIndex, List<String> columnNames, List<BoundType> types)
       implements Detail {}
 
-  /** A join. Its {@code type} is INNER, MARK, SINGLE and so on. */
-  public record JoinDetail(TableSource.JoinedTables.Kind type, List<JoinCondition> conditions)
+  /**
+   * A join. Its {@code type} is INNER, MARK, SINGLE and so on.
+   *
+   * @param outputIndexes for each input, the columns that the join returns; empty for all
+   */
+  public record JoinDetail(
+      TableSource.JoinedTables.Kind type,
+      List<JoinCondition> conditions,
+      List<List<Integer>> outputIndexes)
       implements Detail {
     @Override
     public List<BoundExpression> listExpressions() {

@@ -59,11 +59,13 @@ final class BoundPlanReader {
             node.readList("chunk_types", BoundPlanReader::readType));
       }
       case LOGICAL_ANY_JOIN, LOGICAL_ASOF_JOIN, LOGICAL_COMPARISON_JOIN, LOGICAL_DELIM_JOIN -> {
-        node.skipKeys("left_projection_map", "right_projection_map");
         node.skipKeys("mark_index", "mark_types", "delim_flipped");
         yield new BoundOperator.JoinDetail(
             node.readEnum("join_type", JoinedTables.Kind.class),
-            node.readList("conditions", BoundPlanReader::readCondition));
+            node.readList("conditions", BoundPlanReader::readCondition),
+            Stream.of("left_projection_map", "right_projection_map")
+                .map(key -> node.readRaw(key).valueStream().map(JsonNode::asInt).toList())
+                .toList());
       }
       case LOGICAL_AGGREGATE_AND_GROUP_BY -> {
         node.skipKeys("group_index", "aggregate_index", "groupings_index");
@@ -222,7 +224,12 @@ final class BoundPlanReader {
           case "BOUND_WINDOW" -> readWindow(node, kind);
           case "BOUND_CASE", "BOUND_CONJUNCTION", "BOUND_OPERATOR", "BOUND_UNNEST" ->
               new Construct(kind);
-          case "BOUND_COLUMN_REF", "BOUND_LAMBDA", "BOUND_LAMBDA_REF", "BOUND_PARAMETER" -> {
+          case "BOUND_COLUMN_REF" -> {
+            node.skipKeys("depth");
+            yield new BoundExpression.UnresolvedReference(
+                node.readRaw("binding").path("column_index").asInt());
+          }
+          case "BOUND_LAMBDA", "BOUND_LAMBDA_REF", "BOUND_PARAMETER" -> {
             node.skipKeys("parameter_count", "parameter_names");
             node.skipKeys("binding", "depth", "lambda_index", "identifier", "parameter_data");
             yield new Construct(kind);

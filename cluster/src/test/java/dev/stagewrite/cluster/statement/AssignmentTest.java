@@ -1,0 +1,226 @@
+package dev.stagewrite.cluster.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.cluster.api.StatementResult;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.query.statement.SqlRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stored value arrives equal or fails the job, and an inferred type never changes text. */
+class AssignmentTest extends StatementTestBase {
+  private static final AtomicInteger NAMESPACE_COUNT = new AtomicInteger();
+
+  private final String namespace = "assignment" + NAMESPACE_COUNT.incrementAndGet();
+  private Map<String, List<Location>> inputs = Map.of();
+
+  @Test
+  void storesValuesThatFitAnotherType() {
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.s AS SELECT 10.50 AS a, 0.1::DOUBLE AS b, 0.30000000000000004 AS c, '007.50' AS d,
+                  TIMESTAMP '2027-01-13 00:00:00' AS e, '2027-01-13 09:05:00Z' AS f, {'x': [1.50], 'y': NULL::INTEGER} AS g,
+                  1152921504606846976 AS h, 1.5e-7 AS i, MAP {'k': 2.0} AS j, '1e3' AS k, 0.1::DOUBLE AS l;
+                CREATE TABLE ns.t (a DECIMAL(3, 1), b DECIMAL(38, 20), c DOUBLE, d DECIMAL(4, 1), e DATE, f TIMESTAMP,
+                  g STRUCT(y DOUBLE, x DECIMAL(2, 1)[], z DATE), h DOUBLE, i DECIMAL(9, 8), j MAP(VARCHAR, INTEGER), k INTEGER, l FLOAT);
+                INSERT INTO ns.t FROM ns.s UNION ALL BY NAME SELECT NULL AS a;
+                SELECT list(concat_ws('|', *COLUMNS(*)) ORDER BY a)::VARCHAR FROM ns.t"""))
+        .contains(
+            "10.5|0.10000000000000000000|0.30000000000000004|7.5|2027-01-13|2027-01-13 09:05:00|",
+            "[1.5]",
+            "|1.152921504606847e+18|0.00000015|{k=2}|1000|0.1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          10.25                           | DECIMAL(18, 1)         | 'v' has the value 10.25,
+          3000000000                      | INTEGER                | 'v' has the value 3000000000,
+          9007199254740993                | DOUBLE                 | 'v' has the value 9007199254740993,
+          1234567.13                      | FLOAT                  | 'v' has the value 1234567.13,
+          0.125::DOUBLE                   | DECIMAL(9, 2)          | 'v' has the value 0.125,
+          0.123456789::DOUBLE             | FLOAT                  | 'v' has the value 0.123456789,
+          '2.5'                           | BIGINT                 | 'v' has the value 2.5,
+          '2027-01-13 00:30'              | DATE                   | 'v' has the value 2027-01-13 00:30,
+          '2027-01-13 09:05:00+02:00'     | TIMESTAMP              | 'v' has the value 2027-01-13 09:05:00+02:00,
+          TIMESTAMP '2027-01-13 09:05:00' | DATE                   | 'v' has the value 2027-01-13 09:05:00,
+          2                               | BOOLEAN                | 'v' has the value 2,
+          [{'kg': 1.25}]                  | STRUCT(kg INTEGER)[]   | 'v.element.kg' has the value 1.25,
+          {'city': 'Hull', 'gate': 'G7'}  | STRUCT(city VARCHAR)   | 'v' has no field 'gate'
+          """)
+  void refusesStoredValueThatWouldChange(String value, String type, String expectedMessage) {
+    run("CREATE TABLE ns.s AS SELECT %s AS v; CREATE TABLE ns.t (v %s)".formatted(value, type));
+
+    assertThatThrownBy(() -> run("INSERT INTO ns.t FROM ns.s"))
+        .hasMessageContainingAll("Column " + expectedMessage, "CAST(");
+  }
+
+  @Test
+  void tracesStoredValueThroughEveryForm() throws IOException {
+    writeFeed("csv", "id,amount\n1,10.25\n");
+    run("CREATE TABLE ns.t AS SELECT 1::BIGINT AS id, 0.5::DECIMAL(9, 1) AS amount");
+
+    for (String sql :
+        List.of(
+            "INSERT INTO ns.t WITH c AS MATERIALIZED (SELECT DISTINCT * FROM feed) SELECT c.id, coalesce(c.amount, 0) FROM ns.t JOIN c USING (id)",
+            "INSERT INTO ns.t SELECT id, r.a FROM (SELECT id, arg_max({'a': amount}, id) AS r FROM feed GROUP BY id) UNION ALL FROM ns.t",
+            "INSERT INTO ns.t SELECT id, a FROM (SELECT id, [amount] AS l FROM feed), unnest(l) AS u(a)",
+            "INSERT INTO ns.t VALUES (2, (SELECT amount FROM feed))",
+            "UPDATE ns.t SET amount = (SELECT amount FROM feed WHERE feed.id = t.id)",
+            "MERGE INTO ns.t USING (FROM feed QUALIFY row_number() OVER (PARTITION BY id) = 1) USING (id) WHEN MATCHED THEN UPDATE BY NAME")) {
+      assertThatThrownBy(() -> run(sql), sql).hasMessageContaining("'amount' has the value 10.25,");
+    }
+    assertThat(
+            run(
+                """
+                INSERT INTO ns.t SELECT 2, amount * 1 FROM feed;
+                INSERT INTO ns.t SELECT 3, CAST(amount AS DECIMAL(9, 1)) FROM feed;
+                SELECT amount::VARCHAR FROM ns.t ORDER BY id"""))
+        .isEqualTo("[[0.5], [10.3], [10.3]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO ns.t BY NAME FROM feed",
+        "MERGE INTO ns.t USING (FROM feed QUALIFY row_number() OVER (PARTITION BY code ORDER BY id) = 1) s ON t.code = s.code WHEN NOT MATCHED AND s.bay IS NOT NULL THEN INSERT *"
+      })
+  void textColumnGetsCharactersOfCsvFile(String sql) throws IOException {
+    writeFeed("csv", "id,code,bay,day\n1,8471.3,12E3,01.02.2027\n2,8471.30,7E2,02.02.2027\n");
+
+    run("CREATE TABLE ns.t (id INTEGER, code VARCHAR, bay VARCHAR, day VARCHAR);" + sql);
+
+    assertThat(run("FROM ns.t ORDER BY id"))
+        .isEqualTo("[[1, 8471.3, 12E3, 01.02.2027], [2, 8471.30, 7E2, 02.02.2027]]");
+    if (sql.startsWith("INSERT")) {
+      verifyTable(namespace + "/t");
+    }
+  }
+
+  @Test
+  void textFieldGetsCharactersOfJsonFile() throws IOException {
+    String payload = "{\"note\": \"on time\", \"kg\": 1.50}";
+    writeFeed(
+        "jsonl",
+        "{\"at\": \"2027-01-13T09:05:30Z\", \"item\": {\"codes\": [1.5, 1.50], \"n\": 2}, \"payload\": %s, \"extra\": {}}"
+            .formatted(payload));
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t ("at" VARCHAR, item STRUCT(codes VARCHAR[], n INTEGER), payload VARCHAR, extra STRUCT(a INTEGER));
+                INSERT INTO ns.t BY NAME FROM feed;
+                SELECT "at", item::VARCHAR, payload, extra::VARCHAR FROM ns.t"""))
+        .isEqualTo(
+            "[[2027-01-13T09:05:30Z, {'codes': [1.5, 1.50], 'n': 2}, %s, {'a': NULL}]]"
+                .formatted(payload));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO ns.t USING feed s ON t.account = s.account WHEN MATCHED THEN DELETE; FROM ns.t",
+        "DELETE FROM ns.t USING feed WHERE feed.account = t.account; FROM ns.t",
+        "DELETE FROM ns.t WHERE EXISTS (FROM feed WHERE feed.account = t.account); FROM ns.t",
+        "CREATE TABLE ns.u AS FROM ns.t ANTI JOIN feed USING (account); FROM ns.u",
+        "SELECT t.account FROM ns.t LEFT JOIN feed f ON t.account = f.account WHERE f.account IS NULL ORDER BY 1"
+      })
+  void comparesKeyWithTextAsText(String sql) throws IOException {
+    writeFeed("csv", "account,operation\n123,delete\n");
+
+    assertThat(run("CREATE TABLE ns.t AS FROM (VALUES ('0123'), ('123')) v(account);" + sql))
+        .isEqualTo("[[0123]]");
+  }
+
+  @Test
+  void refusesColumnThatIsUsedAsTextAndAsNumber() throws IOException {
+    writeFeed("csv", "id,code\n1,9\n1,10\n");
+    run("CREATE TABLE ns.t (id BIGINT, code VARCHAR)");
+
+    assertThatThrownBy(() -> run("INSERT INTO ns.t SELECT id, max(code) FROM feed GROUP BY id"))
+        .hasMessageContainingAll("'feed.type.code=VARCHAR'", "'feed.type.code=BIGINT'");
+    assertThat(
+            run("INSERT INTO ns.t SELECT id, max(code)::VARCHAR FROM feed GROUP BY id; FROM ns.t"))
+        .isEqualTo("[[1, 10]]");
+  }
+
+  @Test
+  void refusesAllColumnsInAnotherOrderAndDroppedFieldOfLiteral() {
+    run("CREATE TABLE ns.t (id INTEGER, debit INTEGER, credit INTEGER, s STRUCT(a INTEGER))");
+    String merge =
+        "MERGE INTO ns.t USING (SELECT 1 AS id, 2 AS credit, 3 AS debit, NULL AS s) USING (id) WHEN ";
+
+    assertThatThrownBy(() -> run(merge + "MATCHED THEN UPDATE SET *"))
+        .hasMessageContaining("'credit' is column 2 of the source, but column 3 of the table");
+    assertThatThrownBy(() -> run(merge + "NOT MATCHED THEN INSERT *"))
+        .hasMessageContaining("INSERT BY NAME");
+    assertThat(run(merge + "NOT MATCHED THEN INSERT BY POSITION; SELECT debit FROM ns.t"))
+        .isEqualTo("[[2]]");
+    assertThatThrownBy(() -> run("INSERT INTO ns.t (s) VALUES ({'a': 1, 'b': 2})"))
+        .hasMessageContaining("has no field 'b'");
+  }
+
+  @Test
+  void castsEachValueOfParenthesizedList() {
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (id BIGINT, label VARCHAR);
+                INSERT INTO ns.t ((VALUES (9007199254740993, 1), (2e3, 2.50)));
+                SELECT id::VARCHAR, label FROM ns.t ORDER BY t.id"""))
+        .isEqualTo("[[2000, 2.50], [9007199254740993, 1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO ns.t SELECT after.id, year(after.since), year(day) FROM feed",
+        "MERGE INTO ns.t USING (SELECT after.id, year(after.since) AS a, year(day) AS b FROM feed) USING (id) WHEN NOT MATCHED THEN INSERT BY NAME"
+      })
+  void emptyColumnAndFieldTakeTypesOfPreviousJob(String sql) throws IOException {
+    writeFeed(
+        "jsonl", "{\"after\": {\"id\": 1, \"since\": \"2026-01-05\"}, \"day\": \"2027-01-05\"}");
+    run("CREATE TABLE ns.t (id BIGINT, a BIGINT, b BIGINT);" + sql);
+    writeFeed("jsonl", "{\"after\": {\"id\": 2, \"since\": null}, \"day\": null}");
+
+    assertThat(run(sql + "; FROM ns.t ORDER BY id"))
+        .isEqualTo("[[1, 2026, 2027], [2, null, null]]");
+  }
+
+  private void writeFeed(String extension, String text) throws IOException {
+    Path path = Files.createTempFile(directory, "feed", "." + extension);
+    inputs = Map.of("feed", List.of(Location.of(Files.writeString(path, text))));
+  }
+
+  private String run(String sql) {
+    SqlRequest request =
+        SqlRequest.of(JobOpener.generateJobId(), sql.replace("ns.", namespace + "."));
+    StatementResult result =
+        runScript(
+            new SqlRequest(
+                request.jobId(),
+                request.sql(),
+                inputs,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                request.timeZone(),
+                request.rowLimit()));
+    return result.result() == null ? "" : formatRows(result);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.stagewrite.planner.assignment;
+
+import dev.stagewrite.engine.type.SqlTypes;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One source of an expression's values.
+ *
+ * @param path for a stored value, its input's name, and the folded names of its column and fields
+ * @param position the folded names of the fields of the expression's value in which it lies
+ * @param isText whether it was text before any implicit cast
+ */
+record Origin(Kind kind, List<String> path, List<String> position, boolean isText) {
+  /** Stands for the elements of a list, or the values of a map, in a path or a position. */
+  static final String ELEMENT = "[]";
+
+  enum Kind {
+    /** A column of an input, or a part of one. */
+    STORED,
+    LITERAL,
+    COMPUTED
+  }
+
+  static Origin of(Kind kind, boolean isText) {
+    return new Origin(kind, List.of(), List.of(), isText);
+  }
+
+  static List<String> appendName(List<String> path, String name) {
+    return Stream.concat(path.stream(), Stream.of(SqlTypes.foldName(name))).toList();
+  }
+
+  static boolean startsWith(List<String> path, List<String> prefix) {
+    return path.size() >= prefix.size() && path.subList(0, prefix.size()).equals(prefix);
+  }
+
+  boolean isStored() {
+    return kind == Kind.STORED;
+  }
+
+  /** Returns this origin for a value that has the previous one as its field {@code name}. */
+  Origin nestInField(String name) {
+    return new Origin(
+        kind,
+        path,
+        Stream.concat(Stream.of(SqlTypes.foldName(name)), position.stream()).toList(),
+        isText);
+  }
+
+  /** Returns this origin for the field {@code name} of the value; empty if it lies in another. */
+  Optional<Origin> findInField(String name, boolean isTextField) {
+    if (position.isEmpty()) {
+      return Optional.of(new Origin(kind, appendName(path, name), position, isTextField));
+    }
+    return position.get(0).equals(SqlTypes.foldName(name))
+        ? Optional.of(new Origin(kind, path, position.subList(1, position.size()), isText))
+        : Optional.empty();
+  }
+}

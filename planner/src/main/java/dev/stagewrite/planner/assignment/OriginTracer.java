@@ -1,0 +1,304 @@
+package dev.stagewrite.planner.assignment;
+
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.analysis.BoundExpression;
+import dev.stagewrite.sql.analysis.BoundOperator;
+import dev.stagewrite.sql.analysis.BoundOperator.Kind;
+import dev.stagewrite.sql.analysis.BoundType;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.TextSpan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds, in a query's bound plan, the stored values that it passes on, and how it uses them. */
+final class OriginTracer {
+  /** These return a value of their first operand. */
+  private static final String SELECTING_FUNCTIONS =
+      "first|last|any_value|arbitrary|arg_?(min|max)(_null.*)?|(min|max)_by|(first|last|nth)_value|lag|lead";
+
+  private static final String EQUALITY_FUNCTIONS = "=|==|!=|<>|(?i)IS.(NOT.)?DISTINCT.FROM";
+
+  private final Map<String, List<Column>> inputs;
+  private final Set<TextSpan> castSpans;
+  private final boolean hasLimit;
+  private final Map<Integer, List<Set<Origin>>> columnsByCte = new HashMap<>();
+  private final List<Set<Origin>> comparedOrigins = new ArrayList<>();
+  private final Set<Origin> operandOrigins = new HashSet<>();
+  private final List<Set<Origin>> resultOrigins;
+
+  /** Traces {@code query}, which must bind. */
+  OriginTracer(AnalysisContext query) {
+    inputs = query.getInputs();
+    castSpans =
+        query.findNodes(SqlExpression.Cast.class).stream()
+            .map(query::getSpan)
+            .filter(TextSpan::isKnown)
+            .collect(Collectors.toSet());
+    hasLimit = query.getPlan().hasOperator(operator -> operator.hasKind(Kind.LOGICAL_LIMIT));
+    resultOrigins = traceOperator(query.getPlan().getRoot());
+  }
+
+  /** Returns the origins of the result column at {@code index}. */
+  Set<Origin> getResultOrigins(int index) {
+    return index < resultOrigins.size() ? resultOrigins.get(index) : Set.of();
+  }
+
+  /** Returns each group of values that is tested for equality, or converted to one type. */
+  List<Set<Origin>> getComparedOrigins() {
+    return comparedOrigins;
+  }
+
+  /** Returns the values whose type affects a computed value or an order. */
+  Set<Origin> getOperandOrigins() {
+    return operandOrigins;
+  }
+
+  private List<Set<Origin>> traceOperator(BoundOperator operator) {
+    List<List<Set<Origin>>> sides = new ArrayList<>();
+    for (BoundOperator child : operator.inputs()) {
+      sides.add(traceOperator(child));
+      if (operator.detail() instanceof BoundOperator.CteDefinition cte) {
+        columnsByCte.putIfAbsent(cte.index(), sides.get(0));
+      }
+    }
+    List<Set<Origin>> row = sides.stream().flatMap(List::stream).toList();
+    List<Set<Origin>> values = traceExpressions(operator.expressions(), row);
+    return switch (operator.kind()) {
+      case LOGICAL_GET -> traceScan((BoundOperator.TableScan) operator.detail(), row);
+      case LOGICAL_PROJECTION -> values;
+      case LOGICAL_AGGREGATE_AND_GROUP_BY ->
+          concatColumns(traceExpressions(operator.detail().listExpressions(), row), values);
+      case LOGICAL_WINDOW, LOGICAL_UNNEST -> concatColumns(row, values);
+      case LOGICAL_ANY_JOIN, LOGICAL_ASOF_JOIN, LOGICAL_COMPARISON_JOIN, LOGICAL_DELIM_JOIN ->
+          traceJoin((BoundOperator.JoinDetail) operator.detail(), sides, row);
+      case LOGICAL_UNION, LOGICAL_EXCEPT, LOGICAL_INTERSECT, LOGICAL_RECURSIVE_CTE ->
+          combineBranches(sides);
+      case LOGICAL_MATERIALIZED_CTE -> sides.get(1);
+      case LOGICAL_CTE_REF ->
+          columnsByCte.getOrDefault(
+              ((BoundOperator.CteScan) operator.detail()).cteIndex(), List.of());
+      case LOGICAL_DUMMY_SCAN -> List.of(Set.of());
+      // Only a projection reads these, and it takes their columns as computed.
+      case LOGICAL_EXPRESSION_GET, LOGICAL_PIVOT -> List.of();
+      case LOGICAL_ORDER_BY, LOGICAL_TOP_N -> {
+        if (hasLimit) {
+          values.forEach(operandOrigins::addAll);
+        }
+        yield row;
+      }
+      default -> {
+        addOperands(operator.detail().listExpressions(), row);
+        yield row;
+      }
+    };
+  }
+
+  private List<Set<Origin>> traceScan(BoundOperator.TableScan scan, List<Set<Origin>> arguments) {
+    List<Column> columns = inputs.get(scan.tableName());
+    List<Set<Origin>> result = new ArrayList<>();
+    for (int index : scan.columnIndexes().isEmpty() ? List.of(-1) : scan.columnIndexes()) {
+      boolean isText = index >= 0 && scan.types().get(index).isText();
+      if (columns != null && index >= 0) {
+        List<String> path = Origin.appendName(List.of(scan.tableName()), columns.get(index).name());
+        result.add(Set.of(new Origin(Origin.Kind.STORED, path, List.of(), isText)));
+      } else if (scan.functionName().equals("unnest") && index == 0 && !arguments.isEmpty()) {
+        result.add(extractField(arguments.get(0), Origin.ELEMENT, scan.types().get(0)));
+      } else {
+        result.add(Set.of(Origin.of(Origin.Kind.COMPUTED, isText)));
+      }
+    }
+    // A lateral table function passes on the outer values, which follow its argument.
+    return concatColumns(result, arguments.stream().skip(1).toList());
+  }
+
+  private List<Set<Origin>> traceJoin(
+      BoundOperator.JoinDetail join, List<List<Set<Origin>>> sides, List<Set<Origin>> row) {
+    for (BoundOperator.JoinCondition condition : join.conditions()) {
+      if (condition.comparison() == null) {
+        traceExpressions(condition.operands(), row);
+        continue;
+      }
+      List<Set<Origin>> operands =
+          List.of(
+              traceExpression(condition.operands().get(0), sides.get(0)),
+              traceExpression(condition.operands().get(1), sides.get(1)));
+      if (condition.comparison().name().matches(".*(LESS|GREATER).*")) {
+        operands.forEach(operandOrigins::addAll);
+      } else {
+        compareValues(operands);
+      }
+    }
+    List<Set<Origin>> left = selectColumns(sides.get(0), join.outputIndexes().get(0));
+    List<Set<Origin>> right = selectColumns(sides.get(1), join.outputIndexes().get(1));
+    return switch (join.type()) {
+      case SEMI, ANTI -> left;
+      case RIGHT_SEMI, RIGHT_ANTI -> right;
+      case MARK -> concatColumns(left, List.of(Set.of()));
+      default -> concatColumns(left, right);
+    };
+  }
+
+  private static List<Set<Origin>> selectColumns(List<Set<Origin>> row, List<Integer> indexes) {
+    return indexes.isEmpty()
+        ? row
+        : indexes.stream()
+            .map(index -> index < row.size() ? row.get(index) : Set.<Origin>of())
+            .toList();
+  }
+
+  private List<Set<Origin>> combineBranches(List<List<Set<Origin>>> branches) {
+    List<Set<Origin>> columns = new ArrayList<>();
+    while (branches.stream().allMatch(branch -> columns.size() < branch.size())) {
+      columns.add(
+          compareValues(branches.stream().map(branch -> branch.get(columns.size())).toList()));
+    }
+    return columns;
+  }
+
+  private static List<Set<Origin>> concatColumns(List<Set<Origin>> left, List<Set<Origin>> right) {
+    return Stream.concat(left.stream(), right.stream()).toList();
+  }
+
+  private List<Set<Origin>> traceExpressions(
+      List<BoundExpression> expressions, List<Set<Origin>> row) {
+    List<Set<Origin>> values = new ArrayList<>();
+    for (BoundExpression expression : expressions) {
+      values.add(traceExpression(expression, row));
+    }
+    return values;
+  }
+
+  private void addOperands(List<BoundExpression> expressions, List<Set<Origin>> row) {
+    traceExpressions(expressions, row).forEach(operandOrigins::addAll);
+  }
+
+  private Set<Origin> traceExpression(BoundExpression node, List<Set<Origin>> row) {
+    if (node.form() instanceof BoundExpression.Reference reference) {
+      return reference.index() < row.size() ? row.get(reference.index()) : describeComputed(node);
+    }
+    if (node.form() instanceof BoundExpression.UnresolvedReference reference) {
+      // Its operator is the scan of a lateral join's outer values, which is the only input.
+      return reference.index() < row.size() ? row.get(reference.index()) : describeComputed(node);
+    }
+    if (node.isConstant() || node.isCall("error")) {
+      return node.getConstantText().isEmpty()
+          ? Set.of()
+          : Set.of(Origin.of(Origin.Kind.LITERAL, node.type().isText()));
+    }
+    if (node.form() instanceof BoundExpression.WindowCall window) {
+      addOperands(window.orderKeys(), row);
+      addOperands(window.argumentOrderKeys(), row);
+      traceExpressions(window.partitionKeys(), row);
+      traceExpressions(window.filters(), row);
+    } else if (node.form() instanceof BoundExpression.AggregateCall aggregate) {
+      addOperands(aggregate.orderKeys(), row);
+      traceExpressions(aggregate.filters(), row);
+    }
+    // The references in the body of a lambda are its parameters.
+    List<BoundExpression> operands =
+        node.isConstruct("LAMBDA")
+            ? node.operands().subList(1, node.operands().size())
+            : node.operands();
+    return traceCall(node, traceExpressions(operands, row));
+  }
+
+  private Set<Origin> traceCall(BoundExpression node, List<Set<Origin>> operands) {
+    if (node.isCast() && isImplicitCast(node)) {
+      return operands.get(0);
+    }
+    if (node.isConstruct("CASE_EXPR") || node.isConstruct("OPERATOR_COALESCE")) {
+      return traceChoice(node, operands);
+    }
+    if (node.isCall(SELECTING_FUNCTIONS + "|min|max") && !operands.isEmpty()) {
+      operands.stream().skip(node.isCall("min|max") ? 0 : 1).forEach(operandOrigins::addAll);
+      return operands.get(0);
+    }
+    if (node.isCall("struct_extract(_at)?") && node.getOperand(0).type().hasId("STRUCT")) {
+      BoundExpression key = node.getOperand(1);
+      String name =
+          key.type().isText()
+              ? key.getConstantText()
+              : getFieldName(node.getOperand(0), Integer.parseInt(key.getConstantText()) - 1);
+      return extractField(operands.get(0), name, node.type());
+    }
+    if (node.isConstruct("BOUND_UNNEST")
+        || (node.isCall("(list|array)_(extract|element)|map_extract_value")
+            && !node.getOperand(0).type().children().isEmpty())) {
+      operands.stream().skip(1).forEach(operandOrigins::addAll);
+      return extractField(operands.get(0), Origin.ELEMENT, node.type());
+    }
+    if (node.isCall("struct_pack|list_value|list|array_agg")) {
+      Set<Origin> origins = new HashSet<>();
+      for (int index = 0; index < operands.size(); index++) {
+        String name = node.isCall("struct_pack") ? getFieldName(node, index) : Origin.ELEMENT;
+        operands.get(index).forEach(origin -> origins.add(origin.nestInField(name)));
+      }
+      return origins;
+    }
+    if (node.isCall(EQUALITY_FUNCTIONS)
+        || node.isConstruct("COMPARE_IN")
+        || node.isConstruct("COMPARE_NOT_IN")) {
+      compareValues(operands);
+    } else if (!ignoresType(node)) {
+      operands.forEach(operandOrigins::addAll);
+    }
+    return describeComputed(node);
+  }
+
+  /** An implicit cast has the location of its operand, which may be an explicit cast. */
+  private boolean isImplicitCast(BoundExpression cast) {
+    return !castSpans.contains(cast.span()) || cast.span().equals(cast.getOperand(0).span());
+  }
+
+  private static boolean ignoresType(BoundExpression node) {
+    return node.isCall("count")
+        || node.isConstruct("OPERATOR_IS_NULL")
+        || node.isConstruct("OPERATOR_IS_NOT_NULL")
+        || (node.isCast() && node.type().isText());
+  }
+
+  private static String getFieldName(BoundExpression struct, int index) {
+    return struct.type().children().get(index).name();
+  }
+
+  /** A CASE or COALESCE passes its values on, unless it computes one of them. */
+  private Set<Origin> traceChoice(BoundExpression node, List<Set<Origin>> operands) {
+    List<Set<Origin>> branches = new ArrayList<>();
+    for (int index = 0; index < operands.size(); index++) {
+      if (node.isConstruct("CASE_EXPR") && index % 2 == 0 && index + 1 < operands.size()) {
+        operandOrigins.addAll(operands.get(index));
+      } else {
+        branches.add(operands.get(index));
+      }
+    }
+    Set<Origin> origins = compareValues(branches);
+    return origins.stream()
+            .anyMatch(
+                origin -> origin.kind() == Origin.Kind.COMPUTED && origin.position().isEmpty())
+        ? describeComputed(node)
+        : origins;
+  }
+
+  private Set<Origin> compareValues(List<Set<Origin>> values) {
+    Set<Origin> origins = values.stream().flatMap(Set::stream).collect(Collectors.toSet());
+    comparedOrigins.add(origins);
+    return origins;
+  }
+
+  private static Set<Origin> extractField(Set<Origin> origins, String name, BoundType type) {
+    return origins.stream()
+        .flatMap(origin -> origin.findInField(name, type.isText()).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<Origin> describeComputed(BoundExpression node) {
+    return Set.of(Origin.of(Origin.Kind.COMPUTED, node.type().isText()));
+  }
+}

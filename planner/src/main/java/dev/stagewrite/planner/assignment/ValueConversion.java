@@ -1,0 +1,215 @@
+package dev.stagewrite.planner.assignment;
+
+import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.Sql;
+import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.engine.type.SqlType.Kind;
+import dev.stagewrite.sql.rewrite.Let;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+
+/**
+ * Prints the conversion of one value to the type of {@code column}. Its stored parts arrive equal,
+ * or the job fails. Its computed parts are cast, and so rounded.
+ */
+record ValueConversion(Column column, Set<Origin> origins) {
+  /** Every decimal of this many digits is the shortest form of its DOUBLE. */
+  private static final int DOUBLE_DIGIT_COUNT = 15;
+
+  private static final String SUBMICROSECOND_PATTERN = "\\.\\d{6}0*[1-9]";
+  private static final String OFFSET_PATTERN = ":\\d\\d[.\\d]*\\s*(UTC|GMT)?[-+][0:]*[1-9]";
+
+  /** Returns the SQL of {@code value}, which has {@code type}, in the column's type. */
+  String formatValue(String value, SqlType type) {
+    String name = Let.formatName(0);
+    String body = formatPart(name, type, column.type(), List.of());
+    return formatCast(
+        body.equals(name) ? value : "invoke(lambda %s: %s, %s)".formatted(name, body, value),
+        column.type());
+  }
+
+  static String formatCast(String value, SqlType type) {
+    return "CAST(%s AS %s)".formatted(value, type);
+  }
+
+  /** Returns the type to which the child {@code name} of a value of type {@code target} goes. */
+  static Optional<SqlType> findChildType(SqlType target, String name) {
+    return switch (target.getKind()) {
+      case LIST, ARRAY -> Optional.of(target.getChildren().get(0).type());
+      case MAP -> Optional.of(target.getChildren().get(1).type());
+      default -> target.findChildType(name);
+    };
+  }
+
+  /** Returns {@code value} itself if a cast of it needs no check. */
+  private String formatPart(String value, SqlType source, SqlType target, List<String> position) {
+    if (source.equals(target) || source.equals(SqlType.NULL) || target.getKind() == Kind.VARCHAR) {
+      return value;
+    }
+    if (!source.getChildren().isEmpty() && !target.getChildren().isEmpty()) {
+      return source.getKind() == Kind.STRUCT
+          ? formatStruct(value, source, target, position)
+          : formatCollection(value, source, target, position);
+    }
+    if (origins.stream()
+            .noneMatch(
+                origin -> origin.isStored() && Origin.startsWith(position, origin.position()))
+        || isWidening(source, target)) {
+      return value;
+    }
+    if (!target.getChildren().isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Column '%s' gets values of type %s, whose conversion to %s can drop keys and digits. Declare the input's type, or write CAST(... AS %s) in the statement",
+          formatName(position), source, target, column.type());
+    }
+    return formatScalar(value, source, target, position);
+  }
+
+  private String formatStruct(String value, SqlType source, SqlType target, List<String> position) {
+    StringJoiner fields = new StringJoiner(", ");
+    boolean isChecked = false;
+    for (SqlType.Field field : source.getChildren()) {
+      List<String> fieldPosition = Origin.appendName(position, field.name());
+      SqlType fieldTarget = findChildType(target, field.name()).orElse(null);
+      if (fieldTarget == null && !field.type().equals(SqlType.NULL)) {
+        throw StagewriteException.ofInvalidInput(
+            "Column '%s' has no field '%s', so its values would be lost; its type is %s. Add the field with ALTER TABLE ... ADD COLUMN %s, or drop it with CAST(... AS %s) in the statement",
+            formatName(position), field.name(), target, formatName(fieldPosition), column.type());
+      }
+      String part = "struct_extract(%s, %s)".formatted(value, Sql.quoteLiteral(field.name()));
+      String converted =
+          fieldTarget == null ? part : formatPart(part, field.type(), fieldTarget, fieldPosition);
+      isChecked |= !converted.equals(part);
+      fields.add(Sql.quoteIdentifier(field.name()) + " := " + converted);
+    }
+    return isChecked
+        ? "CASE WHEN %s IS NOT NULL THEN struct_pack(%s) END".formatted(value, fields)
+        : value;
+  }
+
+  private String formatCollection(
+      String value, SqlType source, SqlType target, List<String> position) {
+    boolean isMap = source.getKind() == Kind.MAP;
+    if (source.getChildren().size() != target.getChildren().size()
+        || source.getKind() == Kind.UNION
+        || target.getKind() == Kind.STRUCT) {
+      return value;
+    }
+    String element = Let.formatName(position.size() + 1);
+    List<String> elementPosition = Origin.appendName(position, Origin.ELEMENT);
+    List<String> parts =
+        isMap
+            ? List.of(
+                "struct_extract(" + element + ", 'key')",
+                "struct_extract(" + element + ", 'value')")
+            : List.of(element);
+    List<String> converted = new ArrayList<>();
+    for (int index = 0; index < parts.size(); index++) {
+      converted.add(
+          formatPart(
+              parts.get(index),
+              source.getChildren().get(index).type(),
+              target.getChildren().get(index).type(),
+              elementPosition));
+    }
+    if (converted.equals(parts)) {
+      return value;
+    }
+    return isMap
+        ? "map_from_entries(list_transform(map_entries(%s), lambda %s: struct_pack(key := %s, value := %s)))"
+            .formatted(value, element, converted.get(0), converted.get(1))
+        : "list_transform(%s, lambda %s: %s)".formatted(value, element, converted.get(0));
+  }
+
+  private String formatScalar(String value, SqlType source, SqlType target, List<String> position) {
+    // A floating-point number counts as its shortest decimal, which is its text.
+    boolean isViaText =
+        (source.isFloatingPoint() && isExact(target))
+            || (isExact(source) && target.isFloatingPoint());
+    String converted = formatTryCast(isViaText ? value + "::VARCHAR" : value, target);
+    String condition;
+    if (source.getKind() == Kind.VARCHAR || source.getKind() == Kind.JSON) {
+      String text = source.getKind() == Kind.JSON ? "(" + value + "::VARCHAR)" : value;
+      condition = converted + " IS NOT NULL" + formatTextCondition(text, converted, target);
+    } else if (isViaText || (source.isFloatingPoint() && target.isFloatingPoint())) {
+      condition = formatTryCast(converted + "::VARCHAR", source) + " = " + value;
+      if (source.getKind() != Kind.DECIMAL && target.isFloatingPoint()) {
+        condition += " OR " + formatTryCast(converted, source) + " = " + value;
+      }
+    } else if (target.getKind() == Kind.TIME && source.getKind().name().startsWith("TIMESTAMP")) {
+      condition = "false";
+    } else {
+      condition = formatTryCast(converted, source) + " = " + value;
+    }
+    return "CASE WHEN %1$s IS NULL OR %2$s THEN %3$s ELSE error(%4$s || %1$s::VARCHAR || %5$s) END"
+        .formatted(
+            value,
+            condition,
+            converted,
+            Sql.quoteLiteral("Column '" + formatName(position) + "' has the value "),
+            Sql.quoteLiteral(
+                ", which the table's type %s cannot store without loss. Correct the value or the column's type, or round it with CAST(... AS %s) in the statement"
+                    .formatted(target, column.type())));
+  }
+
+  /** DuckDB parses text by rounding its digits, and by dropping a time, a date or an offset. */
+  private static String formatTextCondition(String text, String converted, SqlType target) {
+    if (isExact(target) || target.isFloatingPoint()) {
+      return " AND %s = %s".formatted(formatDigits(text), formatDigits(converted + "::VARCHAR"));
+    }
+    String pattern =
+        switch (target.getKind()) {
+          case DATE -> "\\d[ T][0:.]*[1-9]|" + OFFSET_PATTERN;
+          case TIME -> "\\d-\\d+-\\d|" + SUBMICROSECOND_PATTERN + "|" + OFFSET_PATTERN;
+          case TIMESTAMP -> SUBMICROSECOND_PATTERN + "|" + OFFSET_PATTERN;
+          case TIMESTAMP_NS -> OFFSET_PATTERN;
+          case TIMESTAMPTZ -> SUBMICROSECOND_PATTERN;
+          default -> "";
+        };
+    return pattern.isEmpty()
+        ? ""
+        : " AND NOT regexp_matches(%s, %s)".formatted(text, Sql.quoteLiteral(pattern));
+  }
+
+  /** Returns the significant digits of the number {@code text}, which any rounding changes. */
+  private static String formatDigits(String text) {
+    return "trim(translate(split_part(lower(%s), 'e', 1), '+-._\" infinitya', ''), '0')"
+        .formatted(text);
+  }
+
+  private static String formatTryCast(String value, SqlType type) {
+    return "TRY_" + formatCast(value, type);
+  }
+
+  private String formatName(List<String> position) {
+    return column.name()
+        + position.stream()
+            .map(name -> name.equals(Origin.ELEMENT) ? ".element" : "." + name)
+            .reduce("", String::concat);
+  }
+
+  private static boolean isExact(SqlType type) {
+    return type.isInteger() || type.getKind() == Kind.DECIMAL;
+  }
+
+  /** Returns whether {@code target} holds every value of {@code source}. */
+  private static boolean isWidening(SqlType source, SqlType target) {
+    if (source.getKind() == Kind.DECIMAL) {
+      return target.getKind() == Kind.DECIMAL
+          ? target.getScale() >= source.getScale()
+              && target.getPrecision() - target.getScale()
+                  >= source.getPrecision() - source.getScale()
+          : target.getKind() == Kind.DOUBLE && source.getPrecision() <= DOUBLE_DIGIT_COUNT;
+    }
+    return switch (source.getKind() + " to " + target.getKind()) {
+      case "INTEGER to BIGINT", "INTEGER to DOUBLE", "FLOAT to DOUBLE" -> true;
+      // A local time is read in the job's time zone.
+      case "DATE to TIMESTAMP", "DATE to TIMESTAMPTZ", "TIMESTAMP to TIMESTAMPTZ" -> true;
+      default -> false;
+    };
+  }
+}
