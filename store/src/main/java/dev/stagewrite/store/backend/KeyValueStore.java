@@ -57,10 +57,7 @@ public interface KeyValueStore extends AutoCloseable {
     KEY_MISSING
   }
 
-  /**
-   * Receives one value. The caller ends with exactly one of {@link #commitValue} and {@link
-   * #discardValue}.
-   */
+  /** Receives one value. The caller ends with {@link #commitValue} or {@link #discardValue}. */
   interface ValueWriter {
     /**
      * Appends bytes and takes ownership of the buffer. The caller bounds the bytes whose futures
@@ -74,7 +71,9 @@ public interface KeyValueStore extends AutoCloseable {
      */
     Future<Outcome> commitValue(String etag, Map<String, String> attributes, Condition condition);
 
-    /** Releases what was appended. */
+    /**
+     * Releases what was appended. After {@link #commitValue}, it may cancel a commit that waits.
+     */
     void discardValue();
   }
 
@@ -119,6 +118,9 @@ public interface KeyValueStore extends AutoCloseable {
 
   /** Reads a key's current entry. */
   Future<Optional<Entry>> getEntry(String key);
+
+  /** Throws a refusal for overload if a small write of {@code key} would wait for too long. */
+  void requireWriteCapacity(String key);
 
   /** Starts writing a value of exactly {@code sizeBytes}. */
   ValueWriter startWrite(String key, long sizeBytes, WriteHints hints);

@@ -32,6 +32,8 @@ final class BodyRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(BodyRepairer.class);
   private static final int SCAN_PAGE_SIZE = 100;
   private static final int COPY_THREAD_COUNT = 4;
+  private static final int SEGMENT_RETRY_COUNT = 5;
+  private static final long SEGMENT_RETRY_DELAY_MILLIS = 200;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** How long a copy that is still arriving postpones the repair of a committed body. */
@@ -195,15 +197,34 @@ final class BodyRepairer {
       BlockChecksums checksums = new BlockChecksums(body);
       BodyRange remainder = BodyRange.ofWholeBody(body);
       for (CompletableFuture<Buffer> next = startRead(remainder); next != null; ) {
-        CompletableFuture<Buffer> content = next;
+        CompletableFuture<Buffer> read = next;
+        BodyRange current = remainder;
         remainder = remainder.skipSegment();
         next = remainder.length() > 0 ? startRead(remainder) : null;
-        checksums.addData(ByteBuffers.viewBytes(content.get()));
+        Buffer content = awaitSegment(current, read);
+        checksums.addData(ByteBuffers.viewBytes(content));
         environment.repairActivity().recordCopy();
-        file.writeBytes(ByteBuffers.viewBytes(content.get()));
+        file.writeBytes(ByteBuffers.viewBytes(content));
       }
       file.writeBytes(checksums.finishTrailer());
       file.publishFile();
+    }
+  }
+
+  /** Repeats a failed read of a later segment, because a new copy would start at byte 0. */
+  private Buffer awaitSegment(BodyRange remainder, CompletableFuture<Buffer> firstRead)
+      throws ExecutionException, InterruptedException {
+    CompletableFuture<Buffer> read = firstRead;
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        return read.get();
+      } catch (ExecutionException e) {
+        if (remainder.offset() == 0 || Failures.isLost(e) || retryCount == SEGMENT_RETRY_COUNT) {
+          throw e;
+        }
+      }
+      Thread.sleep(SEGMENT_RETRY_DELAY_MILLIS << retryCount);
+      read = startRead(remainder);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.stagewrite.store.chunk.ChunkWriter;
 import dev.stagewrite.store.peer.HedgedCaller;
 import dev.stagewrite.store.peer.MessageChecksum;
 import dev.stagewrite.store.peer.PeerOperation;
+import dev.stagewrite.store.peer.TimeSource;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -34,7 +35,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public final class GroupBodies {
   private final int groupIndex;
   private final @Nullable BodyFiles files;
   private final @Nullable HedgedCaller peerCaller;
-  private final HolderMonitor holderMonitor = new HolderMonitor();
+  private final HolderMonitor holderMonitor;
   private final SenderMonitor senderMonitor;
   private final SlowNodes slowNodes = new SlowNodes();
 
@@ -72,12 +72,13 @@ public final class GroupBodies {
     this.environment = environment;
     this.groupIndex = groupIndex;
     this.files = files;
+    TimeSource time = TimeSource.of(environment.vertx());
+    holderMonitor = new HolderMonitor(time);
     senderMonitor = new SenderMonitor(environment);
     List<Integer> peers = new ArrayList<>(environment.topology().getOtherMembers(groupIndex));
     // Different nodes prefer different replicas.
     Collections.rotate(peers, environment.topology().nodeIndex());
-    peerCaller =
-        peers.isEmpty() ? null : new HedgedCaller(environment.vertx(), peers, HEDGE_DELAY_MILLIS);
+    peerCaller = peers.isEmpty() ? null : new HedgedCaller(time, peers, HEDGE_DELAY_MILLIS);
   }
 
   /**
@@ -365,6 +366,19 @@ public final class GroupBodies {
                     : Future.failedFuture(failure));
   }
 
+  private Future<Buffer> readFromPeer(
+      int peer, BodyRange segment, Future<?> cancellation, Runnable progressListener) {
+    return environment
+        .client()
+        .callPeerUntil(
+            cancellation,
+            progressListener,
+            peer,
+            PeerOperation.READ_BODY,
+            groupIndex,
+            Codec.encodeBuffer(segment));
+  }
+
   /** Reads a segment from the local copy, or else from a peer. */
   Future<Buffer> readSegment(BodyRange segment) {
     BodyFiles local = isLocal(segment.body()) ? files : null;
@@ -374,27 +388,28 @@ public final class GroupBodies {
             ? Future.failedFuture(Failures.createLost("no local copy"))
             : environment.readExecutor().executeBlocking(() -> local.readRange(segment), false);
     Future<Buffer> content = localContent;
-    // Ends the hedged calls that have lost.
+    // Ends the calls whose responses are no longer needed.
     Promise<Void> cancellation = Promise.promise();
-    IntFunction<Future<Buffer>> readFromPeer =
-        peer ->
-            environment
-                .client()
-                .callPeerUntil(
-                    cancellation.future(),
-                    peer,
-                    PeerOperation.READ_BODY,
-                    groupIndex,
-                    Codec.encodeBuffer(segment));
     Integer holderIndex = segment.body().holderIndex();
     if (holderIndex != null && local == null) {
-      content = holderMonitor.monitorRead(holderIndex, readFromPeer.apply(holderIndex));
+      content =
+          holderMonitor.monitorRead(
+              holderIndex,
+              progressListener ->
+                  readFromPeer(holderIndex, segment, cancellation.future(), progressListener),
+              () ->
+                  readFromPeer(
+                      holderIndex, segment.takeSegment(1), cancellation.future(), () -> {}));
     } else if (holderIndex == null && caller != null) {
       content =
-          content
-              .recover(failure -> caller.callOnce(READ_TIMEOUT_MILLIS, readFromPeer))
-              .andThen(unused -> cancellation.complete());
+          content.recover(
+              failure ->
+                  caller.callOnce(
+                      READ_TIMEOUT_MILLIS,
+                      (peer, progressListener) ->
+                          readFromPeer(peer, segment, cancellation.future(), progressListener)));
     }
+    content.onComplete(unused -> cancellation.complete());
     return content.recover(
         failure -> {
           String message = "no intact copy of the value is available: " + failure.getMessage();

@@ -29,7 +29,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Calls one port of the other nodes. */
 public final class PeerClient {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  /** For this long, a call may neither send nor receive a byte. */
   private static final int CALL_TIMEOUT_MILLIS = 10_000;
+
+  /** A message is written in such parts, each of which counts as progress. */
+  private static final int PART_BYTES = 128 << 10;
+
   private static final int MAXIMUM_CONNECTIONS_PER_PEER = 1024;
 
   /** Keeps socket buffers in the CPU cache. Unlike SO_SNDBUF, it does not limit bytes in flight. */
@@ -47,14 +53,14 @@ public final class PeerClient {
   private final HttpClient client;
   private final Topology topology;
   private final PeerPort port;
-  private final Vertx vertx;
+  private final TimeSource time;
   private final PeerAuthenticator authenticator;
 
   public PeerClient(
       Vertx vertx, Topology topology, PeerAuthenticator authenticator, PeerPort port) {
     this.topology = topology;
     this.port = port;
-    this.vertx = vertx;
+    time = TimeSource.of(vertx);
     this.authenticator = authenticator;
     PeerSecurity security = authenticator.getSecurity();
     HttpClientOptions options =
@@ -100,12 +106,16 @@ public final class PeerClient {
       Buffer content,
       Set<CallOption> options) {
     return openRequest(nodeIndex, operation, groupIndex, "")
-        .compose(request -> sendMessage(request, content, options));
+        .compose(request -> sendMessage(request, content, options, () -> {}));
   }
 
-  /** Like {@link #callPeer}, but aborts the call if {@code cancellation} completes first. */
+  /**
+   * Like {@link #callPeer}, but aborts the call if {@code cancellation} completes first, and runs
+   * {@code progressListener} whenever a part of a successful response arrives.
+   */
   public Future<Buffer> callPeerUntil(
       Future<?> cancellation,
+      Runnable progressListener,
       int nodeIndex,
       PeerOperation operation,
       int groupIndex,
@@ -113,7 +123,7 @@ public final class PeerClient {
     return openRequest(nodeIndex, operation, groupIndex, "")
         .compose(
             request -> {
-              Future<Buffer> reply = sendMessage(request, content, Set.of());
+              Future<Buffer> reply = sendMessage(request, content, Set.of(), progressListener);
               cancellation.onComplete(
                   unused -> {
                     if (!reply.isComplete()) {
@@ -125,26 +135,48 @@ public final class PeerClient {
   }
 
   private Future<Buffer> sendMessage(
-      HttpClientRequest request, Buffer content, Set<CallOption> options) {
+      HttpClientRequest request,
+      Buffer content,
+      Set<CallOption> options,
+      Runnable progressListener) {
     options.forEach(option -> request.putHeader(option.headerName, "true"));
     MessageChecksum.addHeader(request.headers(), MessageChecksum.computeChecksum(content));
-    return limitDuration(request, request.send(content))
-        .compose(response -> limitDuration(request, readResponse(response)));
-  }
-
-  private <T> Future<T> limitDuration(HttpClientRequest request, Future<T> step) {
-    Promise<T> result = Promise.promise();
-    long timerId =
-        vertx.setTimer(
+    Promise<Buffer> result = Promise.promise();
+    ProgressTimer timer =
+        new ProgressTimer(
+            time,
             CALL_TIMEOUT_MILLIS,
-            unused -> {
+            () -> {
               if (result.tryFail(
                   Failures.createUnavailable("no response for " + CALL_TIMEOUT_MILLIS + " ms"))) {
                 abortRequest(request);
               }
             });
-    step.andThen(unused -> vertx.cancelTimer(timerId))
+    request
+        .response()
+        .compose(
+            response -> {
+              if (response.statusCode() == 200) {
+                response.handler(
+                    part -> {
+                      timer.recordProgress();
+                      progressListener.run();
+                    });
+              }
+              return readResponse(response);
+            })
+        .andThen(unused -> timer.cancelTimer())
         .onComplete(result::tryComplete, result::tryFail);
+    request
+        .putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(content.length()))
+        .exceptionHandler(reportedByResponse -> {});
+    int offset = 0;
+    for (; content.length() - offset > PART_BYTES; offset += PART_BYTES) {
+      request
+          .write(content.slice(offset, offset + PART_BYTES))
+          .onSuccess(unused -> timer.recordProgress());
+    }
+    request.end(content.slice(offset, content.length()));
     return result.future();
   }
 

@@ -4,6 +4,7 @@ import dev.stagewrite.store.peer.PeerOperation;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -43,6 +44,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final int followerIndex;
   private final LogRetention retention;
   private boolean reachable = true;
+  private CompletableFuture<?> concurrentHeartbeat = CompletableFuture.completedFuture(null);
 
   FollowerAppender(
       RaftServer.Division division,
@@ -230,7 +232,27 @@ final class FollowerAppender extends LogAppenderBase {
         return reply;
       } catch (TimeoutException e) {
         getFollower().updateLastRpcResponseTime();
+        sendConcurrentHeartbeat();
       }
+    }
+  }
+
+  /**
+   * On a busy link, a large message is in transit for longer than the election timeout. This
+   * heartbeat uses another connection. It has no previous entry and no commit index, so its order
+   * relative to that message changes nothing in the follower's log.
+   */
+  private void sendConcurrentHeartbeat() {
+    if (concurrentHeartbeat.isDone() && isRunning()) {
+      AppendEntriesRequestProto request =
+          getLeaderState()
+              .newAppendEntriesRequestProto(
+                  getFollower(), List.of(), null, CallId.getAndIncrement())
+              .toBuilder()
+              .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+              .build();
+      concurrentHeartbeat =
+          transport.sendRequest(followerIndex, PeerOperation.APPEND_ENTRIES, request.toByteArray());
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.peer.CallOption;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
+import dev.stagewrite.store.peer.TimeSource;
 import dev.stagewrite.store.peer.Topology;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.Mutation;
@@ -20,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,9 @@ final class GroupClient {
 
   /** Ratis refuses an entry above 4 MiB, so one mutation must stay well below the remainder. */
   private static final int MUTATION_BYTE_LIMIT = 2 << 20;
+
+  /** Keeps the group busy, and ends a write before its client would repeat it. */
+  private static final long MAXIMUM_BACKLOG_MILLIS = 1500;
 
   private static final int FIELD_OVERHEAD_BYTES = 192;
   private static final long PROBE_INTERVAL_MILLIS = 1000;
@@ -51,6 +57,7 @@ final class GroupClient {
 
   private final Context context;
   private final int nodeIndex;
+  private final int groupIndex;
   private final @Nullable LocalGroup localGroup;
   private final LeaderCaller leader;
   private final WriterSession session;
@@ -77,7 +84,18 @@ final class GroupClient {
     intervalsPerIdleProbe =
         localGroup == null ? 1 + (topology.getNodeCount() - 1) / GROUPS_PER_PROBE_INTERVAL : 1;
     probeIntervalIndex = groupIndex;
-    leader = new LeaderCaller(context.owner(), topology, groupIndex, client, localGroup);
+    this.groupIndex = groupIndex;
+    TimeSource time = TimeSource.of(context.owner());
+    leader =
+        new LeaderCaller(
+            time,
+            new Random(),
+            topology,
+            groupIndex,
+            (member, operation, content, options) ->
+                member == topology.nodeIndex()
+                    ? Objects.requireNonNull(localGroup).serveCall(operation, content, options)
+                    : client.callPeer(member, operation, groupIndex, content, options));
     session =
         new WriterSession(
             nodeIndex,
@@ -91,6 +109,7 @@ final class GroupClient {
     reads =
         new Batcher<>(
             context,
+            time::getMillis,
             key -> 1,
             ReadRequest.MAXIMUM_KEY_COUNT,
             (first, next) -> true,
@@ -98,6 +117,7 @@ final class GroupClient {
     writes =
         new Batcher<>(
             context,
+            time::getMillis,
             write -> write.mutations().stream().mapToInt(GroupClient::estimateSize).sum(),
             WRITE_BATCH_BYTE_LIMIT,
             (first, next) ->
@@ -149,7 +169,23 @@ final class GroupClient {
         .map(values -> values.stream().map(value -> value.decodeEntry().orElseThrow()).toList());
   }
 
+  /** Throws if the writes that are waiting already fill the time that a new one may wait. */
+  void requireWriteCapacity() {
+    long backlogMillis = writes.estimateBacklogMillis();
+    if (backlogMillis > MAXIMUM_BACKLOG_MILLIS) {
+      throw Failures.createOverloaded(
+          "the writes that wait for group %d need %d ms; the limit is %d ms"
+              .formatted(groupIndex, backlogMillis, MAXIMUM_BACKLOG_MILLIS));
+    }
+  }
+
   Future<Outcome> applyMutation(Mutation mutation, boolean usesReserve) {
+    return applyMutation(mutation, usesReserve, () -> false);
+  }
+
+  /** A mutation that requires an ETag, such as the renewal of a lease, precedes those that wait. */
+  Future<Outcome> applyMutation(
+      Mutation mutation, boolean usesReserve, BooleanSupplier isAbandoned) {
     if (estimateSize(mutation) > MUTATION_BYTE_LIMIT) {
       return Future.failedFuture(
           new StoreException(
@@ -160,7 +196,10 @@ final class GroupClient {
     // The refusal of a batch that it shared with other writes is not final for this write.
     boolean mayShareBatch = mutation.entry() == null || (usesReserve && !isDiskFull);
     return writes
-        .submitRequest(new Write(List.of(mutation), usesReserve))
+        .submitRequest(
+            new Write(List.of(mutation), usesReserve),
+            mutation.condition().requiredEtag() != null,
+            isAbandoned)
         .map(outcomes -> outcomes.get(0))
         .recover(
             failure ->

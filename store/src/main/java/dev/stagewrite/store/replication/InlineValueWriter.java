@@ -17,6 +17,7 @@ final class InlineValueWriter implements KeyValueStore.ValueWriter {
   private final int sizeBytes;
   private final boolean usesReserve;
   private final Buffer value;
+  private volatile boolean isDiscarded;
 
   InlineValueWriter(GroupClient group, String key, int sizeBytes, boolean usesReserve) {
     this.usesReserve = usesReserve;
@@ -53,9 +54,12 @@ final class InlineValueWriter implements KeyValueStore.ValueWriter {
             new Entry(
                 key, sizeBytes, etag, System.currentTimeMillis(), attributes, value.getBytes()),
             condition),
-        usesReserve || condition.requiredEtag() != null);
+        usesReserve || condition.requiredEtag() != null,
+        () -> isDiscarded);
   }
 
   @Override
-  public void discardValue() {}
+  public void discardValue() {
+    isDiscarded = true;
+  }
 }

@@ -15,6 +15,7 @@ import dev.stagewrite.store.peer.HedgedCaller;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerServer;
+import dev.stagewrite.store.peer.TimeSource;
 import dev.stagewrite.store.raft.RaftMember;
 import dev.stagewrite.store.raft.Replica;
 import dev.stagewrite.store.raft.ReplicaEnvironment;
@@ -68,7 +69,8 @@ final class LocalGroup implements AutoCloseable {
     followerCaller =
         followers.isEmpty()
             ? null
-            : new HedgedCaller(environment.vertx(), followers, CONFIRMATION_HEDGE_DELAY_MILLIS);
+            : new HedgedCaller(
+                TimeSource.of(environment.vertx()), followers, CONFIRMATION_HEDGE_DELAY_MILLIS);
   }
 
   void startGroup() {
@@ -114,10 +116,14 @@ final class LocalGroup implements AutoCloseable {
     if (relayTarget.isPresent()) {
       Set<CallOption> remainingOptions = EnumSet.copyOf(options);
       remainingOptions.remove(CallOption.RELAY);
-      return environment
-          .client()
-          .callPeer(relayTarget.get(), operation, groupIndex, content, remainingOptions)
-          .timeout(RELAY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      Future<Buffer> reply =
+          environment
+              .client()
+              .callPeer(relayTarget.get(), operation, groupIndex, content, remainingOptions);
+      // A failed probe makes the sender look for a new leader. A slow write must not be repeated.
+      return operation == PeerOperation.READ_KEYS
+          ? reply.timeout(RELAY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          : reply;
     }
     Context context = Vertx.currentContext();
     return switch (operation) {
@@ -208,7 +214,7 @@ final class LocalGroup implements AutoCloseable {
     }
     return followerCaller.callOnce(
         CONFIRMATION_TIMEOUT_MILLIS,
-        follower ->
+        (follower, progressListener) ->
             client
                 .callPeer(follower, PeerOperation.GET_TERM, groupIndex, Buffer.buffer())
                 .compose(

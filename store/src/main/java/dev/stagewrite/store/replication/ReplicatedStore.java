@@ -252,6 +252,11 @@ public final class ReplicatedStore implements KeyValueStore {
   }
 
   @Override
+  public void requireWriteCapacity(String key) {
+    getGroupClient(key).requireWriteCapacity();
+  }
+
+  @Override
   public ValueWriter startWrite(String key, long sizeBytes, WriteHints hints) {
     return sizeBytes <= BodyId.INLINE_LIMIT_BYTES
         ? new InlineValueWriter(getGroupClient(key), key, (int) sizeBytes, hints.usesReserve())

@@ -6,6 +6,7 @@ import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.backend.WriteHints;
+import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
@@ -67,11 +68,18 @@ final class ObjectWriter {
     return body.writeTo(writer, uploadLimiter)
         // The bucket can be deleted while a long body arrives.
         .compose(verified -> buckets.requireBucket(request.getBucket()).map(verified))
+        // In a burst, all requests are admitted before the first body has arrived.
+        .map(
+            verified -> {
+              requireCapacity(request, storeKey);
+              return verified;
+            })
         .onFailure(unused -> writer.discardValue())
         .compose(
             verified -> {
               Map<String, String> attributes = new HashMap<>(headers);
               attributes.putAll(verified.checksums());
+              request.getResponse().closeHandler(unused -> writer.discardValue());
               return writer
                   .commitValue(verified.etag(), attributes, condition)
                   .map(
@@ -85,6 +93,14 @@ final class ObjectWriter {
                         return Response.ofStatus(200);
                       });
             });
+  }
+
+  /** Refuses a value that would pass through a congested log. Control writes do not wait there. */
+  void requireCapacity(S3Request request, String storeKey) {
+    if (RequestBody.readSize(request) <= BodyId.INLINE_LIMIT_BYTES
+        && !ClientLimits.isControlWrite(request.getHttp())) {
+      store.requireWriteCapacity(storeKey);
+    }
   }
 
   /** Returns the headers that a read of the object returns again. */

@@ -103,6 +103,9 @@ final class S3Handler implements Handler<HttpServerRequest> {
     if (!signature.isWriter()) {
       ReaderPolicy.checkAccess(operation, request.getKey());
     }
+    if (operation == S3Operation.PUT_OBJECT) {
+      writer.requireCapacity(request, request.getObjectKey());
+    }
     return limits
         .selectLimiter(request, operation)
         .admitRequest(

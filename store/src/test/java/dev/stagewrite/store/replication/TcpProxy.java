@@ -11,6 +11,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -20,6 +22,9 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class TcpProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final AtomicLong copiedBytes = new AtomicLong();
+  private final AtomicLong idleAtNanos = new AtomicLong(System.nanoTime());
+  private volatile long bytesPerSecond = Long.MAX_VALUE;
   private volatile boolean isBlocked;
   private final AtomicReference<String> damagedText = new AtomicReference<>();
 
@@ -59,6 +64,23 @@ public final class TcpProxy implements AutoCloseable {
     isBlocked = blocked;
   }
 
+  /** Makes all connections share one rate, in both directions. */
+  public void limitRate(long newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
+  }
+
+  public long getCopiedBytes() {
+    return copiedBytes.get();
+  }
+
+  private void waitForLink(int sizeBytes) throws InterruptedException {
+    copiedBytes.addAndGet(sizeBytes);
+    long transitNanos = TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
+    long nowNanos = System.nanoTime();
+    TimeUnit.NANOSECONDS.sleep(
+        idleAtNanos.updateAndGet(idleAt -> Math.max(idleAt, nowNanos) + transitNanos) - nowNanos);
+  }
+
   /** Changes one bit of the next occurrence of {@code text}. */
   void damageText(String text) {
     damagedText.set(text);
@@ -76,6 +98,7 @@ public final class TcpProxy implements AutoCloseable {
       while (isBlocked && !listener.isClosed()) {
         Thread.sleep(10);
       }
+      waitForLink(count);
       String text = damagedText.get();
       int index =
           text == null

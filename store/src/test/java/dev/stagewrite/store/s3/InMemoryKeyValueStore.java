@@ -3,6 +3,7 @@ package dev.stagewrite.store.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.store.backend.CachePolicy;
+import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.Listing;
 import dev.stagewrite.store.backend.WriteHints;
@@ -26,6 +27,7 @@ import java.util.function.Supplier;
 
 /** A backend in memory, whose futures complete in a later turn of the event loop. */
 final class InMemoryKeyValueStore implements KeyValueStore {
+  volatile boolean isCongested;
   final NavigableMap<String, Entry> entries =
       Collections.synchronizedNavigableMap(new TreeMap<>(Keys.ORDER));
   volatile CachePolicy lastCachePolicy = CachePolicy.KEEP;
@@ -66,11 +68,20 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
+  public void requireWriteCapacity(String key) {
+    if (isCongested) {
+      throw Failures.createOverloaded("the log is congested");
+    }
+  }
+
+  @Override
   public ValueWriter startWrite(String key, long sizeBytes, WriteHints hints) {
     lastCachePolicy = hints.cachePolicy();
     Buffer value = Buffer.buffer();
     openWriterCount.incrementAndGet();
     return new ValueWriter() {
+      private boolean isCommitted;
+
       @Override
       public Future<Void> appendData(Buffer data) {
         value.appendBuffer(data);
@@ -82,6 +93,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
           String etag, Map<String, String> attributes, Condition condition) {
         assertThat((long) value.length()).isEqualTo(sizeBytes);
         openWriterCount.decrementAndGet();
+        isCommitted = true;
         commitListener.accept(key);
         return runLater(
             () -> {
@@ -104,7 +116,9 @@ final class InMemoryKeyValueStore implements KeyValueStore {
 
       @Override
       public void discardValue() {
-        openWriterCount.decrementAndGet();
+        if (!isCommitted) {
+          openWriterCount.decrementAndGet();
+        }
       }
     };
   }

@@ -91,6 +91,29 @@ class OverloadTest extends ServerFixture {
         .isNotEqualTo(etag);
   }
 
+  @Test
+  void congestedLogRefusesOnlySmallWritesWithoutEtag() throws IOException {
+    String etag = putText("lease", "first");
+    backend.isCongested = true;
+    try (Socket refused =
+        sendHead(
+            SdkHttpRequest.builder()
+                .method(SdkHttpMethod.PUT)
+                .putHeader("Content-Length", "4")
+                .putHeader("Expect", "100-continue"),
+            "small",
+            "text")) {
+      assertThat(readUntilClosed(refused))
+          .startsWith("HTTP/1.1 503")
+          .contains("x-stagewrite-overloaded");
+    }
+    putText("large", LARGE_TEXT);
+    client.putObject(
+        request -> request.bucket(BUCKET).key("lease").ifMatch(etag),
+        RequestBody.fromString("second"));
+    assertThat(getText("lease")).isEqualTo("second");
+  }
+
   /** Waits for the permits of earlier requests, which outlive their responses. */
   private void setPermitCount(String limiterName, int count) {
     getPermits(limiterName)

@@ -152,6 +152,10 @@ final class StoreProcesses implements AutoCloseable {
     links.forEach(link -> link.proxy().setBlocked(isBlocked.test(link.source(), link.target())));
   }
 
+  List<TcpProxy> listProxies() {
+    return links.stream().map(Link::proxy).toList();
+  }
+
   void wipeDisk(int node) throws IOException, InterruptedException {
     killNodes(node);
     runCommand("rm", "-rf", getDisk(node));
