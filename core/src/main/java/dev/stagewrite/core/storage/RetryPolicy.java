@@ -6,6 +6,7 @@ import dev.stagewrite.core.StagewriteException;
 import java.time.Duration;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -44,7 +45,21 @@ public record RetryPolicy(
    * timeout passes.
    */
   public <T> T retryOn(ErrorCode retryableCode, Supplier<T> action) {
+    return retryOn(retryableCode, failure -> false, 0, action);
+  }
+
+  /**
+   * Like {@link #retryOn(ErrorCode, Supplier)}, but a timeout during which a failure satisfied
+   * {@code extendsTimeout} is followed by another, at most {@code maximumExtensionCount} times.
+   */
+  <T> T retryOn(
+      ErrorCode retryableCode,
+      Predicate<StagewriteException> extendsTimeout,
+      int maximumExtensionCount,
+      Supplier<T> action) {
     Long firstFailureNanos = null;
+    int extensionCount = 0;
+    boolean isExtended = false;
     for (long boundNanos = initialDelay.toNanos();
         ;
         boundNanos = Math.min(2 * boundNanos, maximumDelay.toNanos())) {
@@ -54,9 +69,16 @@ public record RetryPolicy(
         if (firstFailureNanos == null) {
           firstFailureNanos = nanoClock.getAsLong();
         }
-        if (e.getCode() != retryableCode
-            || nanoClock.getAsLong() - firstFailureNanos >= timeout.toNanos()) {
+        if (e.getCode() != retryableCode) {
           throw e;
+        }
+        isExtended |= !timeout.isZero() && extendsTimeout.test(e);
+        if (nanoClock.getAsLong() - firstFailureNanos >= timeout.toNanos()) {
+          if (!isExtended || extensionCount++ == maximumExtensionCount) {
+            throw e;
+          }
+          firstFailureNanos = null;
+          isExtended = false;
         }
         sleeper.sleep(Duration.ofNanos(random.nextLong(boundNanos / 2, boundNanos + 1)));
       }

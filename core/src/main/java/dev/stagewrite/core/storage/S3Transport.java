@@ -57,15 +57,18 @@ final class S3Transport implements AutoCloseable {
   /** Ranks a repairing node after every equal one, however many requests those have. */
   private static final int REPAIRING_REQUEST_COUNT = 1 << 20;
 
-  /** A call that an overloaded store keeps refusing gets up to this many retry timeouts. */
-  private static final int OVERLOAD_TIMEOUT_FACTOR = 15;
+  /** A call that an overloaded store keeps refusing gets up to this many further retry timeouts. */
+  private static final int OVERLOAD_EXTENSION_COUNT = 14;
+
+  /** The refusal of a larger upload would waste more than a round trip costs. */
+  private static final int MAXIMUM_UNPACED_BYTES = 16 << 10;
 
   /** What the earlier attempts of one call have found. */
   private static final class Attempts {
     final Set<S3Endpoint> untrustedEndpoints = new HashSet<>();
+    @Nullable StagewriteException lastFailure;
     int failureCount;
     int timeoutCount;
-    int refusalCount;
   }
 
   private final S3Settings settings;
@@ -73,6 +76,8 @@ final class S3Transport implements AutoCloseable {
   private final RetryPolicy retryPolicy;
   private final Map<String, List<S3Endpoint>> endpointsByBucket = new ConcurrentHashMap<>();
   private final EndpointSelector selector = new EndpointSelector(System::nanoTime);
+  private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
+  private final RecentLatency recentLatency = new RecentLatency(System::nanoTime);
 
   S3Transport(S3Settings settings, Clock clock) {
     this.settings = settings;
@@ -88,47 +93,64 @@ final class S3Transport implements AutoCloseable {
     List<S3Endpoint> endpoints =
         endpointsByBucket.computeIfAbsent(call.location.getBucket(), this::createEndpoints);
     Attempts attempts = new Attempts();
-    for (int roundCount = 1; ; roundCount++) {
-      int earlierRefusalCount = attempts.refusalCount;
-      try {
-        return retryPolicy.retryOn(
-            ErrorCode.STORE_UNAVAILABLE,
-            () -> sendPacedAttempt(chooseCheckedEndpoint(endpoints, call), call, reader, attempts));
-      } catch (StagewriteException e) {
-        if (e.getCode() != ErrorCode.STORE_UNAVAILABLE
-            || attempts.refusalCount == earlierRefusalCount
-            || settings.retryTimeout().isZero()
-            || roundCount == OVERLOAD_TIMEOUT_FACTOR) {
-          throw e;
-        }
-      }
-    }
+    return retryPolicy.retryOn(
+        ErrorCode.STORE_UNAVAILABLE,
+        S3Transport::isRefusal,
+        OVERLOAD_EXTENSION_COUNT,
+        () -> {
+          // The endpoint's pacer limits the repetitions after an overload.
+          StagewriteException failure = attempts.lastFailure;
+          if (failure != null
+              && !(failure instanceof OverloadException)
+              && !isControlWrite(call)
+              && !retryBudget.acquireRetry()) {
+            throw failure;
+          }
+          return sendPacedAttempt(chooseCheckedEndpoint(endpoints, call), call, reader, attempts);
+        });
   }
 
-  /** Small requests, such as those of a lease, wait only once they have been refused themselves. */
+  private static boolean isRefusal(StagewriteException failure) {
+    return failure instanceof OverloadException overload && overload.isRefusal;
+  }
+
+  /** Such a write renews a lease, or replaces a pointer or a job's state. */
+  private static boolean isControlWrite(S3Call call) {
+    return call.headers.containsKey("if-match") && !isLargeTransfer(call);
+  }
+
+  /**
+   * Small requests wait only once they have met the overload themselves, and control writes never.
+   */
   private <T> Optional<T> sendPacedAttempt(
       S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, Attempts attempts) {
-    int earlierRefusalCount = attempts.refusalCount;
-    boolean isPaced = isLargeTransfer(call) || earlierRefusalCount > 0;
+    boolean hasLargeBody = call.payload != null && call.writtenBytes > MAXIMUM_UNPACED_BYTES;
+    boolean isPaced =
+        !isControlWrite(call)
+            && (isLargeTransfer(call)
+                || hasLargeBody
+                || attempts.lastFailure instanceof OverloadException);
     if (isPaced && endpoint.pacer.isActive()) {
       waitForPermit(endpoint, call);
       // A refusal then costs no bandwidth.
-      call.expectsContinue = call.writtenBytes > BUFFER_BYTES;
+      call.expectsContinue = hasLargeBody;
     }
     long startNanos = System.nanoTime();
     try {
-      Optional<T> result = sendAttempt(endpoint, call, reader, attempts);
+      Optional<T> result =
+          sendAttempt(endpoint, call, reader, attempts, findLiveness(endpoint, call));
+      retryBudget.recordSuccess();
       if (isPaced) {
         endpoint.pacer.recordAcceptance();
       }
       return result;
     } catch (StagewriteException e) {
+      attempts.lastFailure = e;
       if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-        boolean isRepeatedRefusal =
-            attempts.refusalCount > earlierRefusalCount
-                && !endpoint.pacer.recordRefusal(startNanos);
+        boolean wasPaced =
+            e instanceof OverloadException && !endpoint.pacer.recordRefusal(startNanos);
         LOGGER
-            .atLevel(isRepeatedRefusal ? Level.DEBUG : Level.WARN)
+            .atLevel(wasPaced && isRefusal(e) ? Level.DEBUG : Level.WARN)
             .log(
                 "S3 attempt={} endpoint={} elapsedMillis={}: {}",
                 ++attempts.failureCount,
@@ -246,16 +268,19 @@ final class S3Transport implements AutoCloseable {
           endpoint,
           S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
           (response, body) -> true,
-          attempts);
-    } catch (StagewriteException e) {
-      if (attempts.refusalCount == 0) {
-        throw e;
-      }
+          attempts,
+          null);
+    } catch (OverloadException e) {
+      LOGGER.debug("{} has refused a probe, so it works", endpoint.host);
     }
   }
 
   private <T> Optional<T> sendAttempt(
-      S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, Attempts attempts) {
+      S3Endpoint endpoint,
+      S3Call call,
+      ResponseReader<T> reader,
+      Attempts attempts,
+      StallTimer.@Nullable Liveness liveness) {
     Instant signedAt = endpoint.signer.getStoreTime();
     HttpUriRequestBase request = endpoint.signer.signCall(call, endpoint.bucketUri, signedAt);
     // A first timeout can be an election behind a healthy node, and the retry can reach the paused
@@ -267,7 +292,7 @@ final class S3Transport implements AutoCloseable {
             .multipliedBy(1L << Math.min(attempts.timeoutCount / timeoutsPerDoubling, 6));
     long startNanos = System.nanoTime();
     endpoint.activeRequestCount.incrementAndGet();
-    StallTimer timer = new StallTimer(request, timeout, findLiveness(endpoint, call));
+    StallTimer timer = new StallTimer(System::nanoTime, request, timeout, liveness);
     try (timer) {
       Payload payload = call.payload;
       if (payload != null) {
@@ -289,9 +314,6 @@ final class S3Transport implements AutoCloseable {
           request,
           response -> {
             recordResponse(endpoint, call, response, System.nanoTime() - startNanos);
-            if (response.containsHeader(S3Endpoint.OVERLOADED_HEADER)) {
-              attempts.refusalCount++;
-            }
             HttpEntity entity = response.getEntity();
             InputStream body =
                 timer.monitorStream(
@@ -310,11 +332,24 @@ final class S3Transport implements AutoCloseable {
       if (Thread.currentThread().isInterrupted()) {
         throw new StagewriteException(ErrorCode.FAILURE, call + " was interrupted", e);
       }
-      endpoint.recordFailure();
-      endpoint.closeIdleConnections();
       if (request.isCancelled()) {
         attempts.timeoutCount++;
       }
+      if (timer.wasEndpointAlive()) {
+        // As a failed endpoint it would rank below the nodes that forward to it.
+        recordLatency(endpoint, call, System.nanoTime() - startNanos);
+        throw new OverloadException(
+            call
+                + " failed at the busy "
+                + endpoint.host
+                + ": no progress for "
+                + timer.getStalledMillis()
+                + " ms",
+            false,
+            e);
+      }
+      endpoint.recordFailure();
+      endpoint.closeIdleConnections();
       call.expectsContinue = !request.isCancelled() && call.writtenBytes > BUFFER_BYTES;
       boolean isUntrusted =
           e instanceof SSLPeerUnverifiedException || e.getCause() instanceof CertificateException;
@@ -345,14 +380,15 @@ final class S3Transport implements AutoCloseable {
     return !call.method.equals("POST") && call.writtenBytes + call.readBytes > BUFFER_BYTES;
   }
 
-  private StallTimer.@Nullable Liveness findLiveness(S3Endpoint endpoint, S3Call call) {
-    return isLargeTransfer(call)
-        ? new StallTimer.Liveness(
-            endpoint::getAnsweredAtNanos, () -> startProbe(endpoint, call.location))
-        : null;
+  private StallTimer.Liveness findLiveness(S3Endpoint endpoint, S3Call call) {
+    return new StallTimer.Liveness(
+        endpoint::getAnsweredAtNanos,
+        () -> startProbe(endpoint, call.location),
+        recentLatency::getNanos,
+        isLargeTransfer(call));
   }
 
-  private static void recordResponse(
+  private void recordResponse(
       S3Endpoint endpoint, S3Call call, ClassicHttpResponse response, long latencyNanos) {
     endpoint.recordPlacement(response);
     // A failed replica would be replaced by a node that forwards to the same replicas.
@@ -363,7 +399,14 @@ final class S3Transport implements AutoCloseable {
     }
     endpoint.recordAnswer();
     if (!call.key.isEmpty() && call.writtenBytes <= BUFFER_BYTES) {
-      endpoint.recordLatency(latencyNanos);
+      recordLatency(endpoint, call, latencyNanos);
+    }
+  }
+
+  private void recordLatency(S3Endpoint endpoint, S3Call call, long latencyNanos) {
+    endpoint.recordLatency(latencyNanos);
+    if (!isLargeTransfer(call)) {
+      recentLatency.recordLatency(latencyNanos);
     }
   }
 
@@ -401,7 +444,10 @@ final class S3Transport implements AutoCloseable {
     boolean isSkewed = (status == 400 || status == 403) && signer.correctClock(response, signedAt);
     S3ErrorResponse errorResponse = new S3ErrorResponse(call, status, error, isSkewed);
     if (!errorResponse.isExpected()) {
-      throw errorResponse.toException();
+      StagewriteException failure = errorResponse.toException();
+      throw response.containsHeader(S3Endpoint.OVERLOADED_HEADER)
+          ? new OverloadException(failure.getMessage(), true, failure)
+          : failure;
     }
     return Optional.empty();
   }

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Cancels one attempt when it stops making progress, or when its thread is interrupted. A socket
  * timeout would not do: it does not apply to a write, which blocks for ever if the peer is paused.
  *
- * <p>A busy store can starve one connection for seconds, and repeating a large transfer would add
- * to its load. So such a transfer continues while its endpoint answers other requests or probes.
+ * <p>A busy store can starve one connection for seconds, and repeating the request would add to its
+ * load. So an attempt continues while its endpoint answers other requests or probes: a large
+ * transfer for 30 s more, and a small request for a multiple of the recent latency.
  */
 final class StallTimer implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 50;
@@ -25,8 +26,9 @@ final class StallTimer implements AutoCloseable {
   private static final long MINIMUM_BYTES_PER_TIMEOUT = 256 << 10;
   // The store gets one further timeout for each such amount that it must make durable.
   private static final long SYNCED_BYTES_PER_TIMEOUT = 8 << 20;
-  // The further time for which a large transfer may stall at an endpoint that answers.
+  // The further time for which an attempt may stall at an endpoint that answers.
   private static final long BUSY_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int BUSY_LATENCY_FACTOR = 4;
   private static final Set<StallTimer> ACTIVE_TIMERS = ConcurrentHashMap.newKeySet();
 
   static {
@@ -43,11 +45,21 @@ final class StallTimer implements AutoCloseable {
     thread.start();
   }
 
-  /** The signs of life of the endpoint of a large transfer. */
-  record Liveness(LongSupplier answeredAtNanos, Runnable startProbe) {}
+  /**
+   * The signs of life of an attempt's endpoint.
+   *
+   * @param latencyNanos see {@link RecentLatency}
+   */
+  record Liveness(
+      LongSupplier answeredAtNanos,
+      Runnable startProbe,
+      LongSupplier latencyNanos,
+      boolean isLargeTransfer) {}
 
+  private final LongSupplier nanoClock;
   private final @Nullable Liveness liveness;
-  private volatile long progressedAtNanos = System.nanoTime();
+  private volatile long progressedAtNanos;
+  private volatile boolean wasEndpointAlive;
   private volatile long stalledMillis;
   private final Thread owner = Thread.currentThread();
   private final Cancellable request;
@@ -56,11 +68,14 @@ final class StallTimer implements AutoCloseable {
   private volatile boolean isSuspended;
   private long bytesSinceExtension;
 
-  StallTimer(Cancellable request, Duration timeout, @Nullable Liveness liveness) {
+  StallTimer(
+      LongSupplier nanoClock, Cancellable request, Duration timeout, @Nullable Liveness liveness) {
+    this.nanoClock = nanoClock;
+    progressedAtNanos = nanoClock.getAsLong();
     this.liveness = liveness;
     this.request = request;
     timeoutNanos = timeout.toNanos();
-    deadlineNanos = System.nanoTime() + timeoutNanos;
+    deadlineNanos = nanoClock.getAsLong() + timeoutNanos;
     ACTIVE_TIMERS.add(this);
   }
 
@@ -76,20 +91,20 @@ final class StallTimer implements AutoCloseable {
    * Starts a new timeout, extended for {@code writtenBytes} that the store has yet to make durable.
    */
   void restartTimeout(long writtenBytes) {
-    progressedAtNanos = System.nanoTime();
+    progressedAtNanos = nanoClock.getAsLong();
     deadlineNanos =
-        System.nanoTime() + timeoutNanos * (1 + writtenBytes / SYNCED_BYTES_PER_TIMEOUT);
+        nanoClock.getAsLong() + timeoutNanos * (1 + writtenBytes / SYNCED_BYTES_PER_TIMEOUT);
   }
 
   /** Returns a view of a response body that is timed only while it waits for the store. */
   InputStream monitorStream(InputStream body) {
     restartTimeout(0);
     return new FilterInputStream(body) {
-      private long returnedAtNanos = System.nanoTime();
+      private long returnedAtNanos = nanoClock.getAsLong();
 
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
-        long suspendedNanos = System.nanoTime() - returnedAtNanos;
+        long suspendedNanos = nanoClock.getAsLong() - returnedAtNanos;
         long deadline = deadlineNanos;
         long progressedAt = progressedAtNanos;
         deadlineNanos = deadline + suspendedNanos;
@@ -97,7 +112,7 @@ final class StallTimer implements AutoCloseable {
         isSuspended = false;
         int count = super.read(buffer, offset, length);
         isSuspended = count >= 0;
-        returnedAtNanos = System.nanoTime();
+        returnedAtNanos = nanoClock.getAsLong();
         recordProgress(count);
         return count;
       }
@@ -115,8 +130,13 @@ final class StallTimer implements AutoCloseable {
     return stalledMillis;
   }
 
-  private void cancelIfStalled() {
-    long nowNanos = System.nanoTime();
+  /** Returns whether the attempt was cancelled although its endpoint answered other requests. */
+  boolean wasEndpointAlive() {
+    return wasEndpointAlive;
+  }
+
+  synchronized void cancelIfStalled() {
+    long nowNanos = nanoClock.getAsLong();
     if (owner.isInterrupted() || (!isSuspended && checkStall(nowNanos))) {
       stalledMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - progressedAtNanos);
       request.cancel();
@@ -133,7 +153,22 @@ final class StallTimer implements AutoCloseable {
     if (silentNanos > timeoutNanos / 3) {
       liveness.startProbe().run();
     }
-    return silentNanos > timeoutNanos * 5 / 3 || nowNanos - deadlineNanos > BUSY_LIMIT_NANOS;
+    long latencyNanos = liveness.latencyNanos().getAsLong();
+    long overdueNanos = nowNanos - deadlineNanos;
+    long silenceLimitNanos =
+        Math.max(
+            liveness.isLargeTransfer() ? timeoutNanos * 5 / 3 : timeoutNanos,
+            Math.min(BUSY_LIMIT_NANOS, latencyNanos * 3 / 2));
+    if (silentNanos > silenceLimitNanos) {
+      return liveness.isLargeTransfer() || overdueNanos > 0;
+    }
+    long busyLimitNanos =
+        liveness.isLargeTransfer()
+            ? BUSY_LIMIT_NANOS
+            : Math.min(
+                BUSY_LIMIT_NANOS, Math.max(timeoutNanos, BUSY_LATENCY_FACTOR * latencyNanos));
+    wasEndpointAlive = overdueNanos > busyLimitNanos;
+    return wasEndpointAlive;
   }
 
   @Override

@@ -2,17 +2,11 @@ package dev.stagewrite.core.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,49 +15,28 @@ class RepairingNodeTest {
   private static final int NODE_COUNT = 3;
   private static final Payload LARGE_PAYLOAD = Payload.of(new byte[16 << 20]);
 
-  private final List<HttpServer> servers = new ArrayList<>();
+  private final FakeNodes nodes = new FakeNodes();
   private final List<String> requests = new CopyOnWriteArrayList<>();
 
   private void startNodes(Set<Integer> repairingIndexes) throws IOException {
-    for (int index = 0; index < NODE_COUNT; index++) {
-      int nodeIndex = index;
-      HttpServer server =
-          HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-      server.createContext(
-          "/",
-          exchange -> {
-            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-            requests.add(exchange.getRequestMethod() + " " + nodeIndex);
-            if (repairingIndexes.contains(nodeIndex)) {
-              exchange.getResponseHeaders().add(S3Endpoint.REPAIRING_HEADER, "1");
-            }
-            exchange.getResponseHeaders().add("ETag", "\"etag\"");
-            exchange.sendResponseHeaders(exchange.getRequestMethod().equals("PUT") ? 200 : 404, -1);
-            exchange.close();
-          });
-      server.start();
-      servers.add(server);
-    }
+    nodes.startNodes(
+        NODE_COUNT,
+        (nodeIndex, exchange) -> {
+          requests.add(exchange.getRequestMethod() + " " + nodeIndex);
+          if (repairingIndexes.contains(nodeIndex)) {
+            exchange.getResponseHeaders().add(S3Endpoint.REPAIRING_HEADER, "1");
+          }
+          return exchange.getRequestMethod().equals("PUT") ? 200 : 404;
+        });
   }
 
   @AfterEach
   void stopNodes() {
-    servers.forEach(server -> server.stop(0));
+    nodes.close();
   }
 
-  /** Uploads with a new client, which knows nothing about the nodes. */
   private void putObject(Payload payload) {
-    String endpoints =
-        servers.stream()
-            .map(server -> "http://127.0.0.1:" + server.getAddress().getPort())
-            .collect(Collectors.joining(","));
-    Map<String, String> variables =
-        Map.of(
-            "STAGEWRITE_S3_ENDPOINTS", endpoints,
-            "AWS_REGION", "us-east-1",
-            "AWS_ACCESS_KEY_ID", "key",
-            "AWS_SECRET_ACCESS_KEY", "secret");
-    try (S3ObjectStore store = new S3ObjectStore(S3Settings.fromVariables(variables))) {
+    try (S3ObjectStore store = nodes.createClient(Map.of())) {
       store.putObject(Location.parse("s3://bucket/key"), payload, WriteCondition.NONE);
     }
   }
