@@ -33,6 +33,11 @@ public record Parallelism(Executor executor, int limit) {
   /** The threads that all calls of this process use beside their callers' own. */
   static final int HELPER_THREAD_LIMIT = 384;
 
+  /** Calls that hang on one store leave these threads to the first helpers of other calls. */
+  private static final int RESERVED_HELPER_COUNT = 64;
+
+  static final int FIRST_HELPER_COUNT = 7;
+
   private static final Semaphore HELPER_PERMITS = new Semaphore(HELPER_THREAD_LIMIT);
 
   /** Runs every task in the calling thread, in order. */
@@ -99,6 +104,8 @@ public record Parallelism(Executor executor, int limit) {
         () -> {
           while (tasks.size() + 1 < Math.min(limit, count)
               && nextIndex.get() < count
+              && (tasks.size() < FIRST_HELPER_COUNT
+                  || HELPER_PERMITS.availablePermits() > RESERVED_HELPER_COUNT)
               && HELPER_PERMITS.tryAcquire()) {
             tasks.add(startHelper(() -> loop.accept(() -> {})));
           }

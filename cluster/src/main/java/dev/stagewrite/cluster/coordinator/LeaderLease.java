@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +66,8 @@ final class LeaderLease {
   private volatile long requestedTakeoverNanos;
   private @Nullable String lastEtag;
   private long heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
+  private final AtomicLong startedRenewalCount = new AtomicLong();
+  private long storedRenewalNumber;
   private long pollCount;
   private long unchangedCount;
 
@@ -189,14 +192,21 @@ final class LeaderLease {
         || unchangedCount * POLL_INTERVAL.toMillis() >= record.timeoutMillis() - reductionMillis;
   }
 
-  /** Writes the current registry if the lease is held, and returns whether it is still held. */
-  synchronized boolean renewLease() {
-    while (isHeld()) {
-      if (writeRecord(heldEpoch, id, listener.getRegistry())) {
-        return true;
+  /**
+   * Stores a registry that is read after this call has begun, if the lease is held, and returns
+   * whether it is still held. The callers that wait during one write share the next.
+   */
+  boolean renewLease() {
+    long earlierRenewalCount = startedRenewalCount.get();
+    synchronized (this) {
+      while (isHeld() && storedRenewalNumber <= earlierRenewalCount) {
+        long renewalNumber = startedRenewalCount.incrementAndGet();
+        if (writeRecord(heldEpoch, id, listener.getRegistry())) {
+          storedRenewalNumber = renewalNumber;
+        }
       }
+      return isHeld();
     }
-    return false;
   }
 
   /** Releases the lease permanently, so that a standby takes over at once. */

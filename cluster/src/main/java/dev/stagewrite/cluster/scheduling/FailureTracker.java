@@ -26,7 +26,7 @@ final class FailureTracker {
   private Collection<WorkerSession> workers = List.of();
   private boolean hasHealthyWorker = true;
 
-  private record Backoff(int exponent, long endNanos) {}
+  private record Backoff(int exponent, long endNanos, boolean isStoreFailure) {}
 
   /** Counts a failure against a batch, and returns whether it has reached the limit. */
   boolean addBatchFailure(int batchIndex) {
@@ -51,11 +51,13 @@ final class FailureTracker {
                     isHealthy(other) && !names.contains(other.name) && isCandidate.test(other));
   }
 
-  void addWorkerFailure(WorkerSession worker, long nowNanos) {
+  void addWorkerFailure(WorkerSession worker, boolean isStoreFailure, long nowNanos) {
     Backoff previous = backoffs.get(worker);
     int exponent =
         previous == null ? 0 : Math.min(MAXIMUM_BACKOFF_EXPONENT, previous.exponent() + 1);
-    backoffs.put(worker, new Backoff(exponent, nowNanos + (INITIAL_BACKOFF_NANOS << exponent)));
+    backoffs.put(
+        worker,
+        new Backoff(exponent, nowNanos + (INITIAL_BACKOFF_NANOS << exponent), isStoreFailure));
   }
 
   /** Records the success of a batch, and counts a fault for each worker that failed it. */
@@ -105,9 +107,14 @@ final class FailureTracker {
     return hasHealthyWorker && backoffs.containsKey(worker);
   }
 
-  /** Returns whether a worker gets no batch of the job at this time. */
+  /**
+   * Returns whether a worker gets no batch of the job at this time. If all workers fail, they
+   * repeat at once so that the job fails soon, unless the store is the cause.
+   */
   boolean isBackingOff(WorkerSession worker, long nowNanos) {
     Backoff backoff = backoffs.get(worker);
-    return hasHealthyWorker && backoff != null && nowNanos - backoff.endNanos() < 0;
+    return backoff != null
+        && (hasHealthyWorker || backoff.isStoreFailure())
+        && nowNanos - backoff.endNanos() < 0;
   }
 }

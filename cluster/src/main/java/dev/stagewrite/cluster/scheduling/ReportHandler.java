@@ -141,7 +141,8 @@ final class ReportHandler {
           job.failures.addFailedAttempt(batchIndex, delivery.worker);
         }
         delivery.worker.failureCount++;
-        job.failures.addWorkerFailure(delivery.worker, nowNanos);
+        job.failures.addWorkerFailure(
+            delivery.worker, failure.code() == ErrorCode.STORE_UNAVAILABLE, nowNanos);
         job.failures.updateHealth(dispatcher.workers);
         countFailure(job, batchIndex, failure, delivery.worker, delivery.isOldestAttempt(nowNanos));
       }

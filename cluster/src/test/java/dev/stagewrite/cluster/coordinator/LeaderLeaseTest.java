@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,7 @@ class LeaderLeaseTest {
     final int workerCount;
     final int orphanedWorkerCount;
     final LeaderLease lease;
+    Runnable registryListener = () -> {};
 
     Candidate(String name, int workerCount, int orphanedWorkerCount) {
       this.name = name;
@@ -58,6 +62,7 @@ class LeaderLeaseTest {
 
     @Override
     public JobRegistry getRegistry() {
+      registryListener.run();
       return JobRegistry.EMPTY;
     }
 
@@ -73,6 +78,35 @@ class LeaderLeaseTest {
 
     @Override
     public void observeJobs(List<JobEntry> jobs) {}
+  }
+
+  @Test
+  void callersThatWaitForOneRenewalShareTheNext() throws InterruptedException {
+    Candidate holder = new Candidate("first", 0, 0);
+    holder.lease.pollLease();
+    AtomicInteger writeCount = new AtomicInteger();
+    AtomicInteger heldCount = new AtomicInteger();
+    List<Thread> callers =
+        Stream.generate(
+                () -> new Thread(() -> heldCount.addAndGet(holder.lease.renewLease() ? 1 : 0)))
+            .limit(50)
+            .toList();
+    holder.registryListener =
+        () -> {
+          if (writeCount.incrementAndGet() == 1) {
+            callers.forEach(Thread::start);
+            waitUntil(
+                () ->
+                    callers.stream().allMatch(caller -> caller.getState() == Thread.State.BLOCKED));
+          }
+        };
+
+    assertThat(holder.lease.renewLease()).isTrue();
+    for (Thread caller : callers) {
+      caller.join();
+    }
+    assertThat(heldCount).hasValue(50);
+    assertThat(writeCount).hasValue(2);
   }
 
   @Test

@@ -460,7 +460,11 @@ class SchedulerTest extends SchedulerFixture {
   void failsJobWhenOneBatchKeepsFailingButNotForStoreOutage() {
     FakeWorker worker = new FakeWorker(1);
     addJob(1);
-    IntStream.range(0, 20).forEach(unused -> worker.failOldest(ErrorCode.STORE_UNAVAILABLE));
+    for (int count = 0; count < 20; count++) {
+      worker.failOldest(ErrorCode.STORE_UNAVAILABLE);
+      assertThat(worker.held).as("attempts during the backoff").isEmpty();
+      advanceClock(10_300);
+    }
     assertThat(jobFailures).isEmpty();
     IntStream.range(0, 4).forEach(unused -> worker.failOldest(ErrorCode.INVALID_INPUT));
     assertThat(jobFailures)

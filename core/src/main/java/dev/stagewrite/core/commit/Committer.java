@@ -8,11 +8,13 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Intervals;
 import dev.stagewrite.core.table.MountChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +42,9 @@ public final class Committer {
   private static final int REFRESH_MISSING_COUNT = 1000;
 
   private static final long REFRESH_INTERVAL_MILLIS = 1000;
+
+  private static final long MINIMUM_BACKOFF_MILLIS = 10;
+  private static final long MAXIMUM_BACKOFF_MILLIS = 8000;
 
   private final Job job;
   private final Table table;
@@ -268,12 +273,14 @@ public final class Committer {
           "Job '%s' only reads its table, and cannot be committed", job.getId());
     }
     writer.discardStatedManifests();
+    int lostRaceCount = 0;
     for (CommitBase prepared = preparedBase.getAndSet(null); ; prepared = null) {
       if (prepared != null && !commitChecks.listChecks(prepared.head()).isEmpty()) {
         // A failed check would be repeated on a fresh head.
         continue;
       }
       PhaseTimer timer = new PhaseTimer();
+      long startMillis = table.getEnvironment().clock().millis();
       JobStateMachine.Observation observation =
           prepared != null
               ? prepared.openState()
@@ -331,6 +338,27 @@ public final class Committer {
         recordResult(intentState.get(), candidate);
         return candidate.result();
       }
+      // A prepared base is often just outdated.
+      if (prepared == null) {
+        waitAfterLostRace(lostRaceCount++, startMillis);
+      }
+    }
+  }
+
+  /**
+   * Each attempt writes a version's metadata, and only one of the concurrent attempts wins. So the
+   * losers spread out over a growing multiple of an attempt's duration.
+   */
+  private void waitAfterLostRace(int earlierCount, long attemptStartMillis) {
+    Environment environment = table.getEnvironment();
+    long attemptMillis =
+        Math.max(MINIMUM_BACKOFF_MILLIS, environment.clock().millis() - attemptStartMillis);
+    if (earlierCount > 0) {
+      double boundMillis =
+          Math.min(MAXIMUM_BACKOFF_MILLIS, attemptMillis * Math.pow(2, earlierCount));
+      environment
+          .sleeper()
+          .sleep(Duration.ofMillis(environment.random().nextLong((long) boundMillis)));
     }
   }
 
