@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the files of a text input become rows. It holds no value of those files.
@@ -66,6 +67,10 @@ public record TextFormat(
    * The conventions of one CSV file.
    *
    * @param valueFormats by column, the names of the number or date formats that its values allow
+   * @param hasDecimalCommas whether some column shows that the file has decimal commas
    */
-  public record Dialect(boolean hasBackslashEscapes, Map<String, List<String>> valueFormats) {}
+  public record Dialect(
+      boolean hasBackslashEscapes,
+      Map<String, List<String>> valueFormats,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean hasDecimalCommas) {}
 }

@@ -12,6 +12,8 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.plan.Session;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.planner.source.TextSource;
+import dev.stagewrite.sql.analysis.BoundQuery;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
 import java.util.ArrayList;
@@ -28,12 +30,14 @@ import org.apache.iceberg.TableMetadata;
 final class CheckBinder {
   private CheckBinder() {}
 
+  /** {@code scannedNames} are the inputs that the job's query reads, whose headers it proves. */
   static void bindChecks(
       QueryRequest request,
       Session session,
       Optional<TableHead> head,
       Schema schema,
-      Map<String, InputSource> inputs) {
+      Map<String, InputSource> inputs,
+      Set<String> scannedNames) {
     List<String> checks = new ArrayList<>(request.checks());
     checks.addAll(TableProperties.listChecks(head, request.properties(), request.mode()));
     TableMetadata metadata = head.map(TableHead::metadata).orElse(null);
@@ -65,10 +69,17 @@ final class CheckBinder {
                             yield input.getColumns();
                           }
                         }));
-        Map<String, Set<String>> columnsRead =
-            RewritePipeline.bindQuery(engine, statement, schemas).findColumnsRead();
+        BoundQuery query = RewritePipeline.bindQuery(engine, statement, schemas);
+        Map<String, Set<String>> columnsRead = query.findColumnsRead();
         namedInputs.forEach(
-            (name, input) -> input.checkColumns(columnsRead.getOrDefault(name, Set.of())));
+            (name, input) -> {
+              input.checkColumns(columnsRead.getOrDefault(name, Set.of()));
+              if (input instanceof TextSource text
+                  && query.getScannedInputs().contains(name)
+                  && scannedNames.stream().noneMatch(name::equalsIgnoreCase)) {
+                text.checkHeader(names -> query.usesColumnNames(name, names), Set.of(), Set.of());
+              }
+            });
       } catch (StagewriteException e) {
         throw new StagewriteException(
             e.getCode(), "Cannot run the check '" + check.strip() + "': " + e.getMessage(), e);

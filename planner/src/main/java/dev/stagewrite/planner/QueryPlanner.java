@@ -160,7 +160,7 @@ public final class QueryPlanner {
           // An ALTER is planned without its table. A check that reads inputs is bound when it runs.
           if (job.definition().replacedDefinition() != null && bound.inputs().isEmpty()) {
             CheckBinder.bindChecks(
-                bound, session, head, job.definition().parseSpec().schema(), Map.of());
+                bound, session, head, job.definition().parseSpec().schema(), Map.of(), Set.of());
           }
           return job;
         });
@@ -296,7 +296,8 @@ public final class QueryPlanner {
     if (request.mode() == WriteMode.OVERWRITE_PARTITIONS) {
       SchemaAssigner.checkTimeZone(table, request.mode(), request.parseTimeZone());
     }
-    CheckBinder.bindChecks(request, session, head, table.parseSpec().schema(), allSources);
+    CheckBinder.bindChecks(
+        request, session, head, table.parseSpec().schema(), allSources, sources.keySet());
     PartitionSpec spec = table.parseSpec();
     String sortBy = request.sortBy();
     SortOrder sortOrder =

@@ -70,6 +70,24 @@ class CsvHeaderTest extends QueryTestBase {
   }
 
   @Test
+  void refusesFirstRowWhoseTextResemblesItsColumn() {
+    for (String cells : List.of("DE FR PL", "dhl ups dhl", "Bay7 Bay12 Bay9")) {
+      String[] texts = cells.split(" ", -1);
+      fixture.addCsvInput("ports", "%s,pending\n%s,12\n%s,7\n".formatted((Object[]) texts));
+      assertAmbiguous("FROM ports", "[" + texts[0] + ", pending]");
+    }
+  }
+
+  @Test
+  void refusesFirstRowOfInputThatOnlyCheckReads() {
+    fixture.addCsvInput("ports", "Rotterdam\nHamburg\n");
+    QueryRequest request =
+        fixture.createRequest("FROM e").withChecks(List.of("FROM t WHERE port IN (FROM ports)"));
+
+    assertThatThrownBy(() -> fixture.openJob(request)).hasMessageContaining("a header or data");
+  }
+
+  @Test
   void refusesFilesThatStartWithTheSameDataRow() {
     fixture.addCsvInput("ports", ROWS, ROWS);
     assertAmbiguous("FROM ports", "[Rotterdam, Netherlands]");

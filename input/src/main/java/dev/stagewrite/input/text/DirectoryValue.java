@@ -8,6 +8,7 @@ import java.time.LocalTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class DirectoryValue {
   private final TextFile file;
   private final Column column;
   private final String text;
+  private final String timeZone;
   private final @Nullable String spelling;
   private final boolean allowsNull;
   private @Nullable String agreeingSpelling;
@@ -28,9 +30,8 @@ public final class DirectoryValue {
     this.file = file;
     this.column = column;
     this.text = text;
-    spelling =
-        ValueConversions.convertValue(
-            text, ValueFormat.parseStandardValue(text), column.type(), timeZone);
+    this.timeZone = timeZone;
+    spelling = convertText(text);
     allowsNull =
         NULL_TEXTS.contains(text.toLowerCase(Locale.ROOT))
             || file.getOptions().listValues("null=").contains(text);
@@ -85,7 +86,26 @@ public final class DirectoryValue {
   }
 
   private boolean isEqual(String storedSpelling) {
-    return spelling != null && parseSpelling(spelling).equals(parseSpelling(storedSpelling));
+    if (column.type().equals(SqlType.VARCHAR)) {
+      // The plan has the directory's value in its inferred type, such as 1 for 01.
+      return storedSpelling.equals(spelling)
+          || Pattern.compile(
+                  "/(?i:"
+                      + Pattern.quote(column.name())
+                      + ")="
+                      + Pattern.quote(storedSpelling)
+                      + "/")
+              .matcher(file.getInputFile().location().uri())
+              .find();
+    }
+    // A reader passes on a plain value as it is written.
+    String converted = Objects.requireNonNullElse(convertText(storedSpelling), storedSpelling);
+    return spelling != null && parseSpelling(spelling).equals(parseSpelling(converted));
+  }
+
+  private @Nullable String convertText(String value) {
+    return ValueConversions.convertValue(
+        value, ValueFormat.parseStandardValue(value), column.type(), timeZone);
   }
 
   private Object parseSpelling(String value) {

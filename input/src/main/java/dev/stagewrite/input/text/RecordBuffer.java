@@ -15,6 +15,8 @@ public final class RecordBuffer implements AutoCloseable {
   /** Bounds the heap of a reader, and the memory of DuckDB's. */
   public static final int MAXIMUM_RECORD_BYTES = 32 << 20;
 
+  public static final int BYTE_ORDER_MARK_LENGTH = 3;
+
   /** Fits the CPU's second-level cache. */
   private static final int INITIAL_BYTES = 128 << 10;
 
@@ -39,9 +41,17 @@ public final class RecordBuffer implements AutoCloseable {
       throw file.explainFailure(e);
     }
     advanceTo(0);
-    if (offset == 0 && decodeText(0, Math.min(limit, 3)).equals("\uFEFF")) {
-      advanceTo(3);
+    if (offset == 0 && hasByteOrderMark(0)) {
+      advanceTo(BYTE_ORDER_MARK_LENGTH);
     }
+  }
+
+  /** Returns whether the window has UTF-8's byte order mark at {@code index}. */
+  public boolean hasByteOrderMark(int index) {
+    return index + BYTE_ORDER_MARK_LENGTH <= limit
+        && bytes[index] == (byte) 0xEF
+        && bytes[index + 1] == (byte) 0xBB
+        && bytes[index + 2] == (byte) 0xBF;
   }
 
   /** Returns the window, which is valid until {@link #advanceTo}. */
@@ -72,6 +82,7 @@ public final class RecordBuffer implements AutoCloseable {
       throw file.createFailure(
           baseOffset, "the row passes the limit of " + MAXIMUM_RECORD_BYTES + " bytes");
     }
+    file.checkRecordSize(limit);
     byte[] previous = bytes;
     bytes = limit == bytes.length ? new byte[2 * limit] : bytes;
     System.arraycopy(previous, recordStart, bytes, 0, limit);

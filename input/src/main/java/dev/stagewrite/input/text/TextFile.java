@@ -1,5 +1,6 @@
 package dev.stagewrite.input.text;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
@@ -7,6 +8,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.input.InputFile;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -34,6 +36,13 @@ public final class TextFile {
   private final TextOptions options;
   private final byte[] storedHead;
 
+  private int recordLimitBytes = Integer.MAX_VALUE;
+
+  /** Reports a record above the size of {@link #setRecordLimitBytes}, which may be valid. */
+  public static final class LongRecordException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   /** Reads the start of {@code file}. Every request checks its ETag. */
   public TextFile(ObjectStore store, InputFile file, TextOptions options) {
     this.store = store;
@@ -42,6 +51,17 @@ public final class TextFile {
     storedHead =
         store.readBytes(
             file.location(), file.etag(), 0, (int) Math.min(HEAD_BYTES, file.sizeBytes()));
+  }
+
+  /** Bounds the heap of this file's readers below the format's limit of a row. */
+  public void setRecordLimitBytes(int sizeBytes) {
+    recordLimitBytes = sizeBytes;
+  }
+
+  void checkRecordSize(int sizeBytes) {
+    if (sizeBytes >= recordLimitBytes) {
+      throw new LongRecordException();
+    }
   }
 
   /** Returns whether the stored bytes are the content, so that a reader can start at any offset. */
@@ -107,6 +127,8 @@ public final class TextFile {
       content = new ZstdInputStreamNoFinalizer(content);
     }
     if (!options.getEncoding().equals(UTF_8)) {
+      content = new BufferedInputStream(content);
+      checkEncoding(content);
       content =
           ReaderInputStream.builder()
               .setReader(new InputStreamReader(content, options.getEncoding().newDecoder()))
@@ -115,6 +137,23 @@ public final class TextFile {
     }
     content.skipNBytes(offset);
     return content;
+  }
+
+  /** Refuses a declared encoding that the first bytes contradict, and that would decode them. */
+  private void checkEncoding(InputStream content) throws IOException {
+    content.mark(RecordBuffer.BYTE_ORDER_MARK_LENGTH);
+    String start = new String(content.readNBytes(RecordBuffer.BYTE_ORDER_MARK_LENGTH), UTF_8);
+    content.reset();
+    if (start.equals("\uFEFF")) {
+      throw createFailure(
+          "it starts with the byte order mark of UTF-8, but its encoding is declared as "
+              + options.getEncoding());
+    }
+    if (options.getEncoding().equals(UTF_16) && start.indexOf('\0') == 1) {
+      throw createFailure(
+          "it is little-endian, but has no byte order mark. Pass "
+              + options.formatArgument("encoding=UTF-16LE"));
+    }
   }
 
   /** The store reports its own failures unchecked, so {@code failure} is one of the content. */

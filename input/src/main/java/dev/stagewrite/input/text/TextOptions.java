@@ -26,10 +26,10 @@ public record TextOptions(TextFormat.Kind kind, String inputName, List<String> o
       Pattern.compile("(encoding|filename-column|error-column|type\\..+)=[^=]+");
   private static final Pattern CSV_PATTERN =
       Pattern.compile(
-          "header=(true|false)|null=.*|decimal=(point|comma)|date-order=(ymd|dmy|mdy)|escape=(quote|backslash)"
+          "header=(true|false)|null=.*|decimal=(point|comma)|date-order=(ymd|dmy|mdy)|escape=(quote|backslash|none)"
               + "|delimiter=(comma|semicolon|tab|pipe)|totals=data");
   private static final String CSV_USAGE =
-      "header=true|false, null=TEXT, decimal=point|comma, date-order=ymd|dmy|mdy, escape=quote|backslash, delimiter=comma|semicolon|tab|pipe, totals=data, ";
+      "header=true|false, null=TEXT, decimal=point|comma, date-order=ymd|dmy|mdy, escape=quote|backslash|none, delimiter=comma|semicolon|tab|pipe, totals=data, ";
 
   /** Refuses unknown keys and values. */
   public TextOptions {

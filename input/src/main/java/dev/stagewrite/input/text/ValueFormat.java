@@ -26,6 +26,8 @@ public enum ValueFormat {
   MDY(
       "(?<month>\\d\\d?|[a-z]{3,9})[-/. ](?<day>\\d\\d?),?[-/. ](?<year>\\d{4}|(?<=/)\\d\\d)"
           + formatTimeSuffix()),
+  /** Not part of {@link #YMD}, which every file may use beside its declared order. */
+  SHORT_YMD("(?<year>\\d\\d)/(?<month>\\d\\d)/(?<day>\\d\\d)" + formatTimeSuffix()),
   TIME(formatTimePattern());
 
   /** The usual placeholders for a missing value, spreadsheet errors, and bare punctuation. */
@@ -88,7 +90,7 @@ public enum ValueFormat {
 
   /** Without a fraction, a plus sign or spaces mark a telephone number. */
   private static String formatNumberPattern(String decimalSeparator, String groupSeparator) {
-    return "([-−]|\\+(?=.*%1$s))?(0|[1-9]\\d*|[1-9]\\d{0,2}([%2$s'’\\u00a0\\u202f]\\d{3}| \\d{3}(?=.*%1$s)){1,12}|(?=%1$s))(%1$s\\d+)?(?<exponent>e[-+]?0?\\d\\d?)?"
+    return "([-−]|\\+(?=.*%1$s))?(0|[1-9]\\d*|[1-9]\\d{0,2}([%2$s'’\\u00a0\\u202f]\\d{3}| \\d{3}(?=.*%1$s)){1,12}|(?=%1$s))(%1$s\\d+)?(?<exponent>e(0?\\d\\d?|[-+]\\d{1,3}))?"
         .formatted(decimalSeparator, groupSeparator);
   }
 
@@ -110,7 +112,7 @@ public enum ValueFormat {
   /** Returns the formats that the options {@code decimal} and {@code date-order} leave. */
   public static Set<ValueFormat> listAllowedFormats(TextOptions options) {
     Set<ValueFormat> formats = EnumSet.allOf(ValueFormat.class);
-    Map.of("decimal", List.of(POINT, COMMA), "date-order", List.of(DMY, MDY))
+    Map.of("decimal", List.of(POINT, COMMA), "date-order", List.of(DMY, MDY, SHORT_YMD))
         .forEach(
             (key, alternatives) ->
                 options
@@ -120,7 +122,9 @@ public enum ValueFormat {
                             formats.removeIf(
                                 format ->
                                     alternatives.contains(format)
-                                        && !format.name().equalsIgnoreCase(value))));
+                                        && !format
+                                            .name()
+                                            .endsWith(value.toUpperCase(Locale.ROOT)))));
     return formats;
   }
 
@@ -170,7 +174,7 @@ public enum ValueFormat {
         case BOOLEAN -> new Value("BOOLEAN", text);
         case POINT -> parseNumber(text, match);
         case COMMA -> parseNumber(text.replace(".", "").replace(',', '.'), match);
-        case YMD, DMY, MDY -> parseDate(match, hasDeclaredType);
+        case YMD, DMY, MDY, SHORT_YMD -> parseDate(match, hasDeclaredType);
         case TIME -> new Value("TIME", parseTime(match));
       };
     } catch (DateTimeException e) {
@@ -225,7 +229,11 @@ public enum ValueFormat {
   private static String parseTime(Matcher match) {
     int hour = Integer.parseInt(match.group("hour"));
     if (match.group("half") != null) {
-      hour = hour % 12 + (match.group("half").equalsIgnoreCase("P") ? 12 : 0);
+      boolean isAfternoon = match.group("half").equalsIgnoreCase("P");
+      if (hour > (isAfternoon ? 23 : 12)) {
+        throw new DateTimeException("hour=" + hour + " is not in its half of the day");
+      }
+      hour = hour % 12 + (isAfternoon ? 12 : 0);
     }
     return LocalTime.of(hour, Integer.parseInt(match.group("minute")))
         + Objects.toString(match.group("seconds"), ":00");

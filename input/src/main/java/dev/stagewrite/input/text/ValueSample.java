@@ -2,6 +2,7 @@ package dev.stagewrite.input.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,21 @@ public final class ValueSample {
   private final Map<Long, Example> examples = new LinkedHashMap<>();
   private final @Nullable Example[] cache = new Example[CACHE_SIZE];
   private int wordCount;
+
+  /** By separator and quoting, the first plain decimal. It also counts those that are not kept. */
+  private final Map<Integer, DecimalLengths> lengthsByKind = new HashMap<>();
+
+  /** The numbers of digits that the kept decimals have, as sets of bits. */
+  private static final class DecimalLengths {
+    final Example first;
+    long integerLengths;
+    long fractionLengths;
+    long totalLengths;
+
+    DecimalLengths(Example first) {
+      this.first = first;
+    }
+  }
 
   /** The first value of a shape, the offset of its row, and the number of such values. */
   public static final class Example {
@@ -81,6 +97,11 @@ public final class ValueSample {
       example = examples.get(shape);
       if (example == null) {
         example = new Example(shape, new String(text, start, length, UTF_8), isQuoted, rowOffset);
+        Example similar = findSimilarDecimal(example);
+        if (similar != null) {
+          similar.count++;
+          return;
+        }
         examples.put(shape, example);
         wordCount += ValueFormat.isWord(example.text) ? 1 : 0;
       }
@@ -93,11 +114,57 @@ public final class ValueSample {
   public void addSample(ValueSample later) {
     wordCount = Math.max(wordCount, later.wordCount);
     for (Example example : later.examples.values()) {
-      Example earlier = examples.putIfAbsent(example.shape, example);
-      if (earlier != null) {
+      Example earlier = examples.get(example.shape);
+      earlier = earlier == null ? findSimilarDecimal(example) : earlier;
+      if (earlier == null) {
+        examples.put(example.shape, example);
+      } else {
         earlier.count += example.count;
       }
     }
+  }
+
+  /**
+   * Returns an example that stands for {@code example}, if that is a plain decimal none of whose
+   * lengths is new. Otherwise the caller must keep it. Such decimals have over 1,000 shapes.
+   */
+  private @Nullable Example findSimilarDecimal(Example example) {
+    String text = example.text;
+    int start = text.startsWith("-") ? 1 : 0;
+    int separator = skipDigits(text, start);
+    int integerLength = separator - start;
+    int fractionLength = text.length() - separator - 1;
+    if (integerLength == 0
+        || fractionLength <= 0
+        || text.length() >= Long.SIZE
+        || (text.charAt(separator) != '.' && text.charAt(separator) != ',')
+        || skipDigits(text, separator + 1) < text.length()
+        || (text.charAt(start) == '0' && integerLength > 1)) {
+      return null;
+    }
+    // Only a number such as 1.234 has two readings, so those are a kind of their own.
+    boolean mayBeGrouped = fractionLength == 3 && integerLength <= 3 && text.charAt(start) != '0';
+    int kind = text.charAt(separator) << 2 | (example.isQuoted ? 2 : 0) | (mayBeGrouped ? 1 : 0);
+    DecimalLengths kept =
+        lengthsByKind.computeIfAbsent(kind, unused -> new DecimalLengths(example));
+    boolean isSimilar =
+        (kept.integerLengths >>> integerLength
+                & kept.fractionLengths >>> fractionLength
+                & kept.totalLengths >>> text.length()
+                & 1)
+            != 0;
+    kept.integerLengths |= 1L << integerLength;
+    kept.fractionLengths |= 1L << fractionLength;
+    kept.totalLengths |= 1L << text.length();
+    return isSimilar ? kept.first : null;
+  }
+
+  private static int skipDigits(String text, int start) {
+    int index = start;
+    while (index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9') {
+      index++;
+    }
+    return index;
   }
 
   public List<Example> listExamples() {

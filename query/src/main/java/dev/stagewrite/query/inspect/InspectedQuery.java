@@ -72,10 +72,10 @@ final class InspectedQuery {
         new TreeMap<>(version == null ? Map.of() : version.openSources(engine, sql, request.sql()));
     if (!request.inputs().isEmpty()) {
       sources.putAll(openInputs(engine, sql, Map.copyOf(sources)));
-      TextRetyper.retypeForQuery(engine, sql, List.of(), sources);
       TruncatedSource.truncateColumns(
           sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, sql, inputs));
     }
+    TextRetyper.retypeForQuery(engine, sql, List.of(), sources);
     return sources;
   }
 

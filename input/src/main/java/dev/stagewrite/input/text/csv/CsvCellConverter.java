@@ -26,6 +26,10 @@ public final class CsvCellConverter {
   public static final Pattern TIME_RANGE_PATTERN =
       Pattern.compile("(?i)[^:]{6,20}\\h\\d\\d?:\\d\\d(\\h?[AP]M)?(?<space>\\h?)-\\d\\d(:\\d\\d)?");
 
+  /** A version such as 2024.1.2, which also parses as a date. */
+  public static final Pattern VERSION_PATTERN =
+      Pattern.compile("\\d{4}\\.(\\d\\.\\d\\d?|\\d\\d\\.\\d)");
+
   private static final int DATE_LENGTH = "13.01.2027".length();
 
   /** Equals no byte. */
@@ -34,6 +38,7 @@ public final class CsvCellConverter {
   private final TextOptions options;
   private final Column column;
   private final char delimiter;
+  private final boolean prefersDecimalPoint;
   private final List<ValueFormat> formats;
   private final String timeZone;
   private final TextFormat.@Nullable TextReason textReason;
@@ -49,11 +54,16 @@ public final class CsvCellConverter {
    */
   private final int dayIndex;
 
-  /** Takes the {@code formats} that {@link #narrowFormats} leaves. */
+  /**
+   * Takes the {@code formats} that {@link #narrowFormats} leaves.
+   *
+   * @param hasDecimalCommas whether any column of the file {@linkplain #hasDecimalCommas has them}
+   */
   public CsvCellConverter(
       TextOptions options,
       Column column,
       char delimiter,
+      boolean hasDecimalCommas,
       List<ValueFormat> formats,
       String timeZone,
       TextFormat.@Nullable TextReason textReason) {
@@ -61,6 +71,7 @@ public final class CsvCellConverter {
     this.options = options;
     this.column = column;
     this.delimiter = delimiter;
+    prefersDecimalPoint = delimiter == ',' && !hasDecimalCommas;
     this.formats = formats;
     this.timeZone = timeZone;
     isDeclared = options.findType(column.name()).isPresent();
@@ -76,15 +87,34 @@ public final class CsvCellConverter {
             ? 0
             : formats.equals(List.of(ValueFormat.MDY)) ? 3 : -1;
     if (formats.size() > 1) {
-      decimalSeparator = delimiter == ',' ? '.' : NO_SEPARATOR;
+      decimalSeparator = prefersDecimalPoint ? '.' : NO_SEPARATOR;
     } else {
       decimalSeparator = formats.contains(ValueFormat.COMMA) ? ',' : '.';
     }
   }
 
-  /** A program that writes decimal commas does not use the comma as its delimiter. */
-  public static boolean hasDecimalPoint(String text, char delimiter) {
-    return delimiter == ',' && DECIMAL_POINT_PATTERN.matcher(text).matches();
+  /**
+   * Returns whether {@code text} has a point that a comma-delimited file means as a decimal point,
+   * unless it has decimal commas.
+   */
+  public static boolean hasDecimalPoint(String text) {
+    return DECIMAL_POINT_PATTERN.matcher(text).matches();
+  }
+
+  /** Returns whether a column has only numbers, of which one is valid only with a decimal comma. */
+  public static boolean hasDecimalCommas(ValueSample column) {
+    List<String> texts = column.listExamples().stream().map(ValueSample.Example::getText).toList();
+    return texts.stream()
+            .anyMatch(
+                text ->
+                    text.contains(",")
+                        && ValueFormat.COMMA.parseValue(text, false) != null
+                        && ValueFormat.POINT.parseValue(text, false) == null)
+        && texts.stream()
+            .allMatch(
+                text ->
+                    ValueFormat.COMMA.parseValue(text, false) != null
+                        || ValueFormat.isPlaceholder(text));
   }
 
   /** Returns the formats of the column's type in which a file with {@code sample} may be. */
@@ -94,7 +124,7 @@ public final class CsvCellConverter {
         switch (column.type().getKind()) {
           case INTEGER, BIGINT, DECIMAL, DOUBLE -> List.of(ValueFormat.POINT, ValueFormat.COMMA);
           case DATE, TIMESTAMP, TIMESTAMPTZ ->
-              List.of(ValueFormat.YMD, ValueFormat.DMY, ValueFormat.MDY);
+              List.of(ValueFormat.YMD, ValueFormat.DMY, ValueFormat.MDY, ValueFormat.SHORT_YMD);
           case BOOLEAN -> List.of(ValueFormat.BOOLEAN);
           case TIME -> List.of(ValueFormat.TIME);
           default -> List.of();
@@ -102,6 +132,14 @@ public final class CsvCellConverter {
     List<ValueFormat> formats =
         candidates.stream().filter(ValueFormat.listAllowedFormats(options)::contains).toList();
     boolean isDeclared = options.findType(column.name()).isPresent();
+    if (formats.contains(ValueFormat.YMD) && options.findValue("date-order").isPresent()) {
+      // No date has two readings then, and an ISO date must not exclude the declared order.
+      return sample.listExamples().isEmpty()
+              || sample.listExamples().stream()
+                  .anyMatch(item -> ValueFormat.YMD.parseValue(item.getText(), isDeclared) != null)
+          ? formats
+          : formats.subList(1, formats.size());
+    }
     // In a comma-separated file, 1.234.567 alone is no evidence of decimal commas.
     boolean dotsGroupDigits =
         isDeclared
@@ -118,6 +156,11 @@ public final class CsvCellConverter {
     return formats;
   }
 
+  /** Returns whether the cells are passed on as they are. */
+  boolean keepsText() {
+    return column.type().getKind() == SqlType.Kind.VARCHAR && textReason == null;
+  }
+
   /** Appends a cell that is not NULL. Returns false if it does not fit. */
   boolean appendCell(CsvRecord record, int cell, RowOutput output) {
     byte[] bytes = record.getBytes();
@@ -129,7 +172,10 @@ public final class CsvCellConverter {
           && spellings.findSpelling(bytes, start, end) == null) {
         return false;
       }
-      output.appendText(bytes, start, end);
+      output.appendText(
+          bytes,
+          textReason == null ? record.getTextStart(cell) : start,
+          textReason == null ? record.getTextEnd(cell) : end);
       return true;
     }
     boolean mayBeCode = isInferredNumber && record.isQuoted(cell);
@@ -198,7 +244,7 @@ public final class CsvCellConverter {
    * Returns the spelling that DuckDB casts to the column's type, or null if there is no one such.
    */
   public @Nullable String convertText(String text) {
-    if (column.type().getKind() == SqlType.Kind.VARCHAR && textReason == null) {
+    if (keepsText()) {
       return text;
     }
     String spelling = null;
@@ -247,6 +293,10 @@ public final class CsvCellConverter {
       reason =
           "implies a decimal comma, but its file is read with a decimal point. Pass %s (or point)"
               .formatted(options.formatArgument("decimal=comma"));
+    } else if (!isDeclared && VERSION_PATTERN.matcher(text).matches()) {
+      reason =
+          "may be a version or a date. Pass %s (or VARCHAR)"
+              .formatted(options.formatTypeArgument(column.name(), "DATE"));
     } else if (isUnexpectedTimeRange(text)) {
       reason =
           "may be a time range or a time with a UTC offset. Pass %s (or VARCHAR)"
@@ -285,7 +335,7 @@ public final class CsvCellConverter {
       ValueFormat.Value value = format.parseValue(text, isDeclared);
       if (value != null
           && (readings.isEmpty()
-              || !(readings.contains(value) || hasDecimalPoint(text, delimiter)))) {
+              || !(readings.contains(value) || (prefersDecimalPoint && hasDecimalPoint(text))))) {
         readings.add(value);
       }
     }
@@ -361,7 +411,7 @@ public final class CsvCellConverter {
     return isNumber
         ? "the separator of '%s' may mark thousands or decimals. Pass %s (or comma)"
             .formatted(text, options.formatArgument("decimal=point"))
-        : "the day or the month of '%s' may come first. Save it as YYYY-MM-DD, or pass %s (or mdy)"
+        : "the day or the month of '%s' may come first, or a short year. Save it as YYYY-MM-DD, or pass %s (or mdy, ymd)"
             .formatted(text, options.formatArgument("date-order=dmy"));
   }
 }

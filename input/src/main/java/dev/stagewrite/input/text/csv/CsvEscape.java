@@ -15,6 +15,9 @@ public enum CsvEscape {
   /** Spark's default, which also doubles a backslash. */
   BACKSLASH,
 
+  /** No cell is quoted, so a quote is an ordinary character. */
+  NONE,
+
   /** Reads as {@link #QUOTE}, but refuses a cell that {@link #BACKSLASH} would explain too. */
   UNKNOWN;
 
@@ -27,9 +30,10 @@ public enum CsvEscape {
     if (!head.contains("\\") && !head.contains("\"\"")) {
       return UNKNOWN;
     }
-    Optional<List<String>> cells = readQuotedCells(file, new CsvSyntax(delimiter, false));
+    Optional<List<String>> cells = readQuotedCells(file, new CsvSyntax(delimiter, QUOTE));
     if (head.contains("\\\"")) {
-      Optional<List<String>> unescapedCells = readQuotedCells(file, new CsvSyntax(delimiter, true));
+      Optional<List<String>> unescapedCells =
+          readQuotedCells(file, new CsvSyntax(delimiter, BACKSLASH));
       if (unescapedCells.isEmpty() || cells.isEmpty()) {
         return unescapedCells.isEmpty() ? QUOTE : BACKSLASH;
       }

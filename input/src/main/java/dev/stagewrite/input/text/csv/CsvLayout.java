@@ -60,7 +60,7 @@ public record CsvLayout(
     if (escape == CsvEscape.UNKNOWN && hasBackslashEscapes) {
       escape = CsvEscape.BACKSLASH;
     }
-    List<Row> rows = readFirstRows(file, new CsvSyntax(delimiter, escape == CsvEscape.BACKSLASH));
+    List<Row> rows = readFirstRows(file, new CsvSyntax(delimiter, escape));
     if (rows.isEmpty()) {
       throw file.createFailure("it has no header row");
     }
@@ -96,6 +96,7 @@ public record CsvLayout(
                 record.getOffset(),
                 record.getNextOffset(),
                 record.findProblem()));
+        record.setKeepsQuotedEmptyRows(rows.stream().allMatch(row -> row.cells.size() == 1));
       }
     }
     return rows;
@@ -129,7 +130,8 @@ public record CsvLayout(
                 .formatted(RecordBuffer.abbreviateText(row.cells)));
       }
     }
-    if (skippedRows.stream().filter(row -> !row.isComment()).count() >= rows.size() - headerIndex) {
+    if (skippedRows.stream().filter(row -> row.width > 0 && !row.isComment()).count()
+        >= rows.size() - headerIndex) {
       throw file.createFailure(
           "the row %s may be a header below %d title rows, or a value of a single column; remove the titles, or quote the value"
               .formatted(RecordBuffer.abbreviateText(header.cells), headerIndex));
@@ -180,6 +182,6 @@ public record CsvLayout(
   }
 
   CsvSyntax createSyntax() {
-    return new CsvSyntax(delimiter, escape == CsvEscape.BACKSLASH);
+    return new CsvSyntax(delimiter, escape);
   }
 }

@@ -22,6 +22,11 @@ public final class CsvRecord implements AutoCloseable {
   private final int[] ends = new int[MAXIMUM_COLUMN_COUNT];
   private final boolean[] quotedCells = new boolean[MAXIMUM_COLUMN_COUNT];
 
+  /** For a quoted cell, the bytes of the spaces inside its quotes, before and after its value. */
+  private final int[] leadingSpaces = new int[MAXIMUM_COLUMN_COUNT];
+
+  private final int[] trailingSpaces = new int[MAXIMUM_COLUMN_COUNT];
+
   /** The buffer's window, or a copy of the record if a cell was unescaped. */
   private byte[] cellBytes = new byte[0];
 
@@ -32,11 +37,18 @@ public final class CsvRecord implements AutoCloseable {
   private boolean isAscii;
   private boolean hasBrokenQuote;
   private boolean hasQuotedBackslash;
+  private boolean hasQuotedLineBreak;
+  private boolean keepsQuotedEmptyRows;
 
   CsvRecord(TextFile file, CsvSyntax syntax, long offset) {
     this.file = file;
     this.syntax = syntax;
     buffer = new RecordBuffer(file, offset);
+  }
+
+  /** In a file of one column, {@code ""} is a row with NULL, and not an empty line. */
+  void setKeepsQuotedEmptyRows(boolean value) {
+    keepsQuotedEmptyRows = value;
   }
 
   /** Moves to the next record that is not empty and starts before {@code endOffset}. */
@@ -47,9 +59,14 @@ public final class CsvRecord implements AutoCloseable {
         buffer.advanceTo(recordStart);
         recordStart = 0;
       }
+      if (!isAscii && buffer.hasByteOrderMark(recordStart)) {
+        // Each of several concatenated files may start with one.
+        nextStart = recordStart + RecordBuffer.BYTE_ORDER_MARK_LENGTH;
+        continue;
+      }
       nextStart = Math.min(recordEnd + 1, buffer.getLimit());
       normalizeCells();
-      if (hasBrokenQuote || getWidth() > 0) {
+      if (hasBrokenQuote || getWidth() > 0 || (keepsQuotedEmptyRows && quotedCells[0])) {
         return true;
       }
     }
@@ -110,6 +127,7 @@ public final class CsvRecord implements AutoCloseable {
   private void normalizeCells() {
     cellBytes = buffer.getBytes();
     hasQuotedBackslash = false;
+    hasQuotedLineBreak = false;
     boolean isCopied = false;
     for (int cell = 0; cell < cellCount; cell++) {
       trimCell(cell);
@@ -123,7 +141,11 @@ public final class CsvRecord implements AutoCloseable {
           }
           unescapeCell(cell);
         }
+        int start = starts[cell];
+        int end = ends[cell];
         trimCell(cell);
+        leadingSpaces[cell] = starts[cell] - start;
+        trailingSpaces[cell] = end - ends[cell];
       }
     }
   }
@@ -131,7 +153,7 @@ public final class CsvRecord implements AutoCloseable {
   private boolean mayHaveEscape(int cell) {
     for (int index = starts[cell]; index < ends[cell]; index++) {
       byte current = cellBytes[index];
-      if (current == '"' || current == '\\' || current == '\r') {
+      if (current == '"' || current == '\\' || current == '\r' || current == '\n') {
         return true;
       }
     }
@@ -155,6 +177,7 @@ public final class CsvRecord implements AutoCloseable {
       byte current = cellBytes[index++];
       byte next = index < ends[cell] ? cellBytes[index] : 0;
       hasQuotedBackslash |= current == '\\';
+      hasQuotedLineBreak |= current == '\n' || current == '\r';
       if (current == '"'
           || (current == '\r' && next == '\n')
           || (current == '\\' && syntax.hasBackslashEscapes() && (next == '"' || next == '\\'))) {
@@ -244,6 +267,10 @@ public final class CsvRecord implements AutoCloseable {
     return hasQuotedBackslash;
   }
 
+  boolean hasQuotedLineBreak() {
+    return hasQuotedLineBreak;
+  }
+
   /** Returns the offset in the file at which the record starts. */
   public long getOffset() {
     return buffer.getOffset(recordStart);
@@ -281,6 +308,15 @@ public final class CsvRecord implements AutoCloseable {
 
   int getEnd(int cell) {
     return ends[cell];
+  }
+
+  /** Returns the start of a cell with the spaces inside its quotes, which belong to a text. */
+  int getTextStart(int cell) {
+    return quotedCells[cell] ? starts[cell] - leadingSpaces[cell] : starts[cell];
+  }
+
+  int getTextEnd(int cell) {
+    return quotedCells[cell] ? ends[cell] + trailingSpaces[cell] : ends[cell];
   }
 
   boolean isEmpty(int cell) {

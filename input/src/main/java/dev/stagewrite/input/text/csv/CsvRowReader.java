@@ -34,6 +34,7 @@ public final class CsvRowReader implements RowReader {
   private final CsvLayout layout;
   private final Map<String, Integer> cellsByName = new HashMap<>();
   private final List<List<ValueFormat>> valueFormats;
+  private final boolean hasDecimalCommas;
   private final Field[] fields;
 
   /** The cells below no name that are no column, because the sample has no value in them. */
@@ -62,9 +63,15 @@ public final class CsvRowReader implements RowReader {
         IntStream.range(0, names.size())
             .filter(cell -> !plannedNames.contains(names.get(cell)))
             .toArray();
+    List<ValueSample> head = dialect == null ? sampleHead(columns) : List.of();
+    hasDecimalCommas =
+        dialect == null
+            ? layout.delimiter() == ','
+                && head.stream().anyMatch(CsvCellConverter::hasDecimalCommas)
+            : Boolean.TRUE.equals(dialect.hasDecimalCommas());
     valueFormats =
         dialect == null
-            ? detectValueFormats(columns)
+            ? detectValueFormats(columns, head)
             : columns.stream()
                 .map(
                     column ->
@@ -86,6 +93,7 @@ public final class CsvRowReader implements RowReader {
     try (CsvRowReader firstReader = new CsvRowReader(file, first, first.columns());
         CsvRowReader secondReader = new CsvRowReader(file, second, second.columns())) {
       return firstReader.layout.equals(secondReader.layout)
+          && firstReader.hasDecimalCommas == secondReader.hasDecimalCommas
           && firstReader.valueFormats.equals(secondReader.valueFormats);
     }
   }
@@ -101,34 +109,41 @@ public final class CsvRowReader implements RowReader {
             options,
             column,
             layout.delimiter(),
+            hasDecimalCommas,
             valueFormats,
             format.timeZone(),
             format.textReasons().get(column.name())),
         DirectoryValue.findValue(file, column, format.timeZone()));
   }
 
-  /** Uses the head of the file, so that the formats do not depend on the byte range. */
-  private List<List<ValueFormat>> detectValueFormats(List<Column> columns) {
-    int[] cells = columns.stream().mapToInt(this::getCell).toArray();
-    List<ValueSample> samples = Stream.generate(ValueSample::new).limit(cells.length).toList();
+  /**
+   * Returns the values in the head of the file by cell, so that the formats do not depend on the
+   * byte range. Any column with quoted cells can show decimal commas.
+   */
+  private List<ValueSample> sampleHead(List<Column> columns) {
+    boolean[] isTyped = new boolean[cellsByName.size()];
+    columns.forEach(column -> isTyped[getCell(column)] = !column.type().equals(SqlType.VARCHAR));
+    List<ValueSample> samples = Stream.generate(ValueSample::new).limit(isTyped.length).toList();
+    boolean samplesAllCells = layout.delimiter() == ',' && file.readHead().contains("\"");
     try (CsvRows head = new CsvRows(file, layout, 0, Long.MAX_VALUE)) {
       while (head.readRow() && head.getRecord().getOffset() < TextFile.HEAD_BYTES) {
-        for (int index = 0; index < cells.length; index++) {
-          if (head.getProblem() == null
-              && columns.get(index).type().getKind() != SqlType.Kind.VARCHAR) {
-            head.sampleCell(cells[index], samples.get(index));
+        for (int cell = 0; head.getProblem() == null && cell < isTyped.length; cell++) {
+          if (samplesAllCells || isTyped[cell]) {
+            head.sampleCell(cell, samples.get(cell));
           }
         }
       }
     }
-    for (int index = 0; index < cells.length; index++) {
-      refuseTimeRanges(columns.get(index), samples.get(index));
-    }
-    return IntStream.range(0, cells.length)
-        .mapToObj(
-            index ->
+    return samples;
+  }
+
+  private List<List<ValueFormat>> detectValueFormats(List<Column> columns, List<ValueSample> head) {
+    columns.forEach(column -> refuseTimeRanges(column, head.get(getCell(column))));
+    return columns.stream()
+        .map(
+            column ->
                 CsvCellConverter.narrowFormats(
-                    options, columns.get(index), layout.delimiter(), samples.get(index)))
+                    options, column, layout.delimiter(), head.get(getCell(column))))
         .toList();
   }
 
@@ -201,7 +216,8 @@ public final class CsvRowReader implements RowReader {
       }
     }
     for (Field field : fields) {
-      boolean isNull = rows.isNull(field.cell);
+      boolean isNull =
+          field.converter.keepsText() ? rows.isNullText(field.cell) : rows.isNull(field.cell);
       if (isNull) {
         output.appendNull();
       } else if (!field.converter.appendCell(record, field.cell, output)) {

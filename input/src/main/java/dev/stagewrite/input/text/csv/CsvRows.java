@@ -7,6 +7,9 @@ import dev.stagewrite.input.text.RecordBuffer;
 import dev.stagewrite.input.text.TextFile;
 import dev.stagewrite.input.text.ValueSample;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,11 @@ public final class CsvRows implements AutoCloseable {
   private final CsvRecord record;
   private final long endOffset;
   private final byte[][] headerCells;
+  private final int headerLength;
+
+  /** By {@link #foldByte}, whether a cell of the header starts with it. */
+  private final boolean[] headerInitials = new boolean[1 << Byte.SIZE];
+
   private final byte[][] nullTexts;
   private final @Nullable CsvTotals totals;
   private @Nullable String problem;
@@ -42,6 +50,11 @@ public final class CsvRows implements AutoCloseable {
     nullTexts = encodeTexts(file.getOptions().listValues("null="));
     totals = file.getOptions().findValue("totals").isEmpty() ? new CsvTotals(layout) : null;
     record = new CsvRecord(file, syntax, startOffset);
+    record.setKeepsQuotedEmptyRows(headerCells.length == 1);
+    headerLength = Stream.of(headerCells).mapToInt(cell -> cell.length).sum();
+    for (byte[] cell : headerCells) {
+      headerInitials[cell.length == 0 ? 0 : foldByte(cell[0])] = true;
+    }
   }
 
   /** The first data row always belongs to the first range. */
@@ -82,7 +95,7 @@ public final class CsvRows implements AutoCloseable {
     while (hasWidth && equalCount < width && record.hasValue(equalCount, headerCells[equalCount])) {
       equalCount++;
     }
-    return hasWidth && equalCount < width
+    return hasWidth && equalCount < width && !hasHeaderNames()
         ? null
         : "the row %s %s the header %s. Give every row one field for each named column, and quote values that contain the delimiter"
             .formatted(
@@ -91,7 +104,58 @@ public final class CsvRows implements AutoCloseable {
                 RecordBuffer.abbreviateText(layout.header()));
   }
 
+  private static int foldByte(byte character) {
+    return (character | 0x20) & 0xFF;
+  }
+
+  /** Returns whether the row has the header's names in another letter case or order. */
+  private boolean hasHeaderNames() {
+    if (headerCells.length == 1
+        || record.isEmpty(0)
+        || !headerInitials[foldByte(record.getBytes()[record.getStart(0)])]) {
+      return false;
+    }
+    int length = 0;
+    for (int cell = 0; cell < headerCells.length; cell++) {
+      length += record.getEnd(cell) - record.getStart(cell);
+    }
+    return length == headerLength
+        && layout.header().stream().anyMatch(record.getCell(0)::equalsIgnoreCase)
+        && sortNames(record.listCells().subList(0, headerCells.length))
+            .equals(sortNames(layout.header()));
+  }
+
+  private static List<String> sortNames(List<String> names) {
+    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).sorted().toList();
+  }
+
+  /**
+   * Returns whether each line of a record that spans several would be a row if quotes were ordinary
+   * characters. A quoted address often has commas, so there one cell must also be a lone quote.
+   */
+  private boolean mayBeSeveralRows() {
+    String delimiter = Pattern.quote(String.valueOf(layout.delimiter()));
+    List<List<String>> lines =
+        record
+            .getText()
+            .lines()
+            .filter(line -> !line.isEmpty())
+            .map(line -> List.of(line.split(delimiter, -1)))
+            .toList();
+    return headerCells.length > 1
+        && lines.stream().allMatch(cells -> cells.size() == record.getCellCount())
+        && (layout.delimiter() == '\t' || lines.get(0).contains("\""));
+  }
+
   private void refuseAmbiguity() {
+    if (record.hasQuotedLineBreak()
+        && mayBeSeveralRows()
+        && file.getOptions().findValue("escape").isEmpty()) {
+      throw file.createFailure(
+          record.getOffset(),
+          "a quote may start a cell of several lines, or be an ordinary character in one of several rows. Pass %s (or quote)"
+              .formatted(file.getOptions().formatArgument("escape=none")));
+    }
     if (layout.escape() == CsvEscape.UNKNOWN
         && record.hasQuotedBackslash()
         && record.streamQuotedCells().noneMatch(CsvEscape::excludesBackslashEscapes)) {
@@ -103,7 +167,7 @@ public final class CsvRows implements AutoCloseable {
     if (totals != null && totals.hasTotalLabel(record)) {
       throw createTotalFailure(record.getOffset(), "it has a word such as 'Total'");
     }
-    if (totals != null && totals.hasGenericKey(record)) {
+    if (totals != null && record.getWidth() > 0 && totals.hasGenericKey(record)) {
       genericKeyOffset = record.getOffset();
     }
   }
@@ -153,6 +217,13 @@ public final class CsvRows implements AutoCloseable {
       }
     }
     return record.isEmpty(cell);
+  }
+
+  /** As {@link #isNull}, in a column of text, where quoted spaces are a value. */
+  boolean isNullText(int cell) {
+    return record.isEmpty(cell)
+        ? record.getTextStart(cell) >= record.getTextEnd(cell)
+        : isNull(cell);
   }
 
   /** Adds a cell of the current row to {@code sample}, unless it is NULL. */

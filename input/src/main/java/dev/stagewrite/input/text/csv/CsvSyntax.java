@@ -33,12 +33,14 @@ final class CsvSyntax {
   private final char delimiter;
   private final long delimiterPattern;
   private final boolean hasBackslashEscapes;
+  private final boolean hasQuotes;
   private final byte[] transitions = new byte[STATE_COUNT << Byte.SIZE];
 
-  CsvSyntax(char delimiter, boolean hasBackslashEscapes) {
+  CsvSyntax(char delimiter, CsvEscape escape) {
     this.delimiter = delimiter;
     this.delimiterPattern = ByteSearch.repeatByte(delimiter);
-    this.hasBackslashEscapes = hasBackslashEscapes;
+    hasBackslashEscapes = escape == CsvEscape.BACKSLASH;
+    hasQuotes = escape != CsvEscape.NONE;
     for (int index = 0; index < transitions.length; index++) {
       transitions[index] = (byte) computeTransition(index >> Byte.SIZE, index & 0xFF);
     }
@@ -68,6 +70,9 @@ final class CsvSyntax {
   }
 
   private int computeTransition(int state, int character) {
+    if (!hasQuotes && state >= QUOTED) {
+      return MALFORMED;
+    }
     if (state == AFTER_BACKSLASH) {
       return QUOTED;
     }
@@ -83,7 +88,7 @@ final class CsvSyntax {
     if (character == '\n' || character == '\r') {
       return RECORD_END;
     }
-    if (character == '"' && (state == CELL_START || state == AFTER_QUOTE)) {
+    if (hasQuotes && character == '"' && (state == CELL_START || state == AFTER_QUOTE)) {
       return QUOTED;
     }
     boolean isClosed = state == AFTER_QUOTE || state == AFTER_PADDING;

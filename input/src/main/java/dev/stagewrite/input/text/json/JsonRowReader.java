@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads JSON lines in the types of a plan. A missing key is NULL, and an unknown one malformed. */
 public final class JsonRowReader implements RowReader {
+  private final TextFile file;
   private final TextOptions options;
   private final JsonLines lines;
   private final JsonValueConverter converter;
@@ -42,6 +43,7 @@ public final class JsonRowReader implements RowReader {
 
   /** Reads {@code columns}, which are among those of {@code format}. */
   public JsonRowReader(TextFile file, TextFormat format, List<Column> columns) {
+    this.file = file;
     options = file.getOptions();
     format.columns().forEach(column -> fieldsByKey.put(column.name(), new Field(column)));
     for (Column column : columns) {
@@ -63,6 +65,11 @@ public final class JsonRowReader implements RowReader {
   public @Nullable String appendValues(RowOutput output) {
     String problem = lines.parseObject(this::readFields);
     if (problem != null) {
+      if (lines.getText().contains("}\r{")) {
+        // One error row would hide any number of rows.
+        throw file.createFailure(
+            lines.getOffset(), "its lines end with a carriage return alone; expected a line feed");
+      }
       return problem;
     }
     for (Field field : outputFields) {

@@ -8,13 +8,18 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.text.PlainValues;
+import dev.stagewrite.input.text.RecordBuffer;
 import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.input.text.ValueConversions;
 import dev.stagewrite.input.text.ValueFormat;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +27,18 @@ import org.jspecify.annotations.Nullable;
  * becomes a JSON string, because DuckDB passes JSON numbers through a double.
  */
 final class JsonValueConverter {
+  private static final Pattern AMBIGUOUS_COMMA_PATTERN = Pattern.compile("[-−+]?\\d{1,3},\\d{3}");
+  private static final Pattern ESCAPE_PATTERN = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|.)");
+
   private final TextOptions options;
+  private final Set<String> declaredNames;
   private final JsonLines lines;
   private final String timeZone;
   private final Map<SqlType, Map<String, Integer>> indexesByStruct = new HashMap<>();
 
   JsonValueConverter(TextOptions options, JsonLines lines, String timeZone) {
     this.options = options;
+    declaredNames = Set.copyOf(options.listDeclaredColumns());
     this.lines = lines;
     this.timeZone = timeZone;
   }
@@ -53,7 +63,11 @@ final class JsonValueConverter {
             ? parser.getText()
             : lines.readOriginalText(parser);
     if (kind == SqlType.Kind.VARCHAR || kind == SqlType.Kind.JSON) {
-      return checkUnicode(column, text);
+      checkUnicode(column, kind == SqlType.Kind.JSON ? decodeEscapes(text) : text);
+      return text;
+    }
+    if (token == JsonToken.VALUE_STRING) {
+      checkString(column, type, text);
     }
     byte[] bytes = text.getBytes(UTF_8);
     if (bytes.length > 0 && PlainValues.isPlain(type, bytes, 0, bytes.length, '.')) {
@@ -64,7 +78,7 @@ final class JsonValueConverter {
     if (spelling == null
         || (value != null
             && ValueConversions.lacksOffset(value, type)
-            && options.findType(column.name()).isEmpty())) {
+            && !declaredNames.contains(column.name()))) {
       throw new JsonLines.MismatchException(
           ValueConversions.describeMismatch(
               options, column, text, column.type().getChildren().isEmpty() ? value : null));
@@ -72,16 +86,52 @@ final class JsonValueConverter {
     return spelling;
   }
 
+  /** Refuses a string that is a number or a boolean only by a guess. */
+  private void checkString(Column column, SqlType type, String text) throws IOException {
+    boolean isNumber =
+        type.isInteger() || type.isFloatingPoint() || type.getKind() == SqlType.Kind.DECIMAL;
+    if ((isNumber || type.equals(SqlType.BOOLEAN)) && !declaredNames.contains(column.name())) {
+      throw new JsonLines.MismatchException(
+          "column '%s' has the string '%s' among values of type %s. Pass %s (or the type that converts it)"
+              .formatted(
+                  column.name(),
+                  RecordBuffer.abbreviateText(text),
+                  type,
+                  options.formatTypeArgument(column.name(), "VARCHAR")));
+    }
+    if (isNumber && text.indexOf(',') >= 0 && AMBIGUOUS_COMMA_PATTERN.matcher(text).matches()) {
+      throw new JsonLines.MismatchException(
+          "column '%s' is ambiguous: the comma of '%s' may mark thousands or decimals. Pass %s, and convert it in the query"
+              .formatted(
+                  column.name(), text, options.formatTypeArgument(column.name(), "VARCHAR")));
+    }
+  }
+
+  /** Replaces the escapes of {@code json} that have a character's number. */
+  private static String decodeEscapes(String json) {
+    return json.contains("\\u")
+        ? ESCAPE_PATTERN
+            .matcher(json)
+            .replaceAll(
+                escape ->
+                    escape.group(1) == null
+                        ? "_"
+                        : Matcher.quoteReplacement(
+                            String.valueOf((char) HexFormat.fromHexDigits(escape.group(1)))))
+        : json;
+  }
+
   /** An escape can spell half of a surrogate pair, which UTF-8 cannot encode. */
-  private String checkUnicode(Column column, String text) throws IOException {
+  private void checkUnicode(Column column, String text) throws IOException {
     for (int index = 0; index < text.length(); ) {
       int codePoint = text.codePointAt(index);
       if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        throw createMismatch(column, "a string with an unpaired surrogate");
+        throw new JsonLines.MismatchException(
+            "column '%s' has a string with an unpaired surrogate. Correct it, or pass %s"
+                .formatted(column.name(), options.formatArgument("error-column=NAME")));
       }
       index += Character.charCount(codePoint);
     }
-    return text;
   }
 
   private String convertArray(JsonParser parser, Column column, SqlType elementType)

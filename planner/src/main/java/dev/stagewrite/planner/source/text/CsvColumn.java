@@ -8,10 +8,12 @@ import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.input.text.ValueConversions;
 import dev.stagewrite.input.text.ValueFormat;
 import dev.stagewrite.input.text.ValueSample;
+import dev.stagewrite.input.text.csv.CsvCellConverter;
 import dev.stagewrite.input.text.csv.CsvLayout;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +37,9 @@ final class CsvColumn {
       Pattern.compile(
           "[-+−]?(?!0\\d)\\d[\\d.,]*(?<suffix>\\h?[\\p{L}°][\\p{L}°/.²³]{0,11}[23]?)|(?<prefix>[A-Z]{3}\\h)[-−]?\\d[\\d.,]*[.,]\\d\\d");
 
+  private static final Pattern SIGNED_NUMBER_PATTERN = Pattern.compile("[-+]?[0-9]+([.,][0-9]+)?");
+  private static final int MAXIMUM_TEXT_COUNT = 16;
+
   private final String name;
   private final TextOptions options;
   private final ValueSummary summary = new ValueSummary();
@@ -43,6 +48,13 @@ final class CsvColumn {
   /** The units of the cells that are no values; the empty string for other text. At most two. */
   private final Set<String> units = new HashSet<>();
 
+  /** The first cells that are no values. */
+  private final Set<String> texts = new LinkedHashSet<>();
+
+  private boolean hasOnlySignedTexts = true;
+  private boolean hasNegativeNumber;
+  private @Nullable String plusText;
+  private @Nullable String version;
   private int minimumQuotedScale = Integer.MAX_VALUE;
   private boolean mergesQuotedTexts;
   private boolean isRespelled;
@@ -65,19 +77,21 @@ final class CsvColumn {
     this.options = options;
   }
 
-  void addFile(TextFile file, CsvLayout layout, ValueSample sample) {
+  void addFile(TextFile file, CsvLayout layout, boolean hasDecimalCommas, ValueSample sample) {
     List<ValueSample.Example> examples = new ArrayList<>(sample.listExamples());
     if (!examples.isEmpty()
         && examples.get(0).getCount() == 1
         && layout.mayBeUnit(examples.get(0).getText(), examples.get(0).getRowOffset())) {
       String text = examples.remove(0).getText();
       addUnit(text);
+      texts.add(text);
       unitRowFailure =
           () ->
               file.createFailure(layout.dataOffset(), CsvLayout.describeUnit(options, name, text));
     }
     CsvFormatDetector detector = new CsvFormatDetector(options);
-    examples.forEach(example -> detector.addCell(example.getText(), layout.delimiter()));
+    examples.forEach(
+        example -> detector.addCell(example.getText(), layout.delimiter(), hasDecimalCommas));
     detector
         .findAmbiguity()
         .ifPresent(reason -> ambiguity = "in " + file.getInputFile().location() + ", " + reason);
@@ -102,6 +116,12 @@ final class CsvColumn {
     }
     amountSurplus += !isQuoted && AMOUNT_PATTERN.matcher(text).matches() ? count : -count;
     addUnit(text);
+    if (texts.size() < MAXIMUM_TEXT_COUNT) {
+      texts.add(text);
+    }
+    hasOnlySignedTexts &= SIGNED_NUMBER_PATTERN.matcher(text).matches();
+    hasNegativeNumber |= text.startsWith("-");
+    plusText = text.startsWith("+") ? text : plusText;
   }
 
   private void addUnit(String text) {
@@ -126,12 +146,34 @@ final class CsvColumn {
     if (ValueConversions.hasSubmicrosecondDigits(value)) {
       submicrosecondText = text;
     }
+    if (CsvCellConverter.VERSION_PATTERN.matcher(text).matches()) {
+      version = text;
+    }
+    hasNegativeNumber |= value.text().startsWith("-");
     isRespelled |= !value.text().startsWith(text);
   }
 
   /** Returns whether the column has nothing but numbers, numeric codes, dates or booleans. */
   boolean hasOnlyTypedValues() {
     return !summary.isEmpty() && word == null && unitRowFailure == null;
+  }
+
+  /**
+   * Returns whether this column's name may be one of its values: it occurs among them, or it is a
+   * code of their form, as DE is beside FR and PL.
+   */
+  boolean mayHaveValueAsName() {
+    String form = describeForm(name);
+    return texts.contains(name)
+        || (!texts.isEmpty()
+            && (form.contains("9") || (texts.size() > 1 && !form.contains("a")))
+            && texts.stream().map(CsvColumn::describeForm).allMatch(form::equals));
+  }
+
+  private static String describeForm(String text) {
+    return text.replaceAll("\\p{Lu}", "A")
+        .replaceAll("[\\p{L}&&[^A]]+", "a")
+        .replaceAll("\\d+", "9");
   }
 
   /** Chooses the type, and finds any ambiguity. */
@@ -175,8 +217,18 @@ final class CsvColumn {
     if (word != null && amountSurplus > 0) {
       return Optional.of("most values are amounts, but '" + word + "' is not. Correct it");
     }
+    if (hasNegativeNumber && hasOnlySignedTexts && plusText != null) {
+      return Optional.of(
+          "'%s' may be a code, or a number like its negative values. For numbers, pass %s"
+              .formatted(plusText, options.formatTypeArgument(name, "DECIMAL(P,S)")));
+    }
     if (type.equals(SqlType.VARCHAR)) {
       return Optional.empty();
+    }
+    if (version != null) {
+      return Optional.of(
+          "'%s' may be a version or a date. For a date, pass %s"
+              .formatted(version, options.formatTypeArgument(name, "DATE")));
     }
     if (submicrosecondText != null) {
       return Optional.of(

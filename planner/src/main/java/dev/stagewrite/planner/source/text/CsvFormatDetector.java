@@ -33,7 +33,7 @@ final class CsvFormatDetector {
     formats = ValueFormat.listAllowedFormats(options);
   }
 
-  void addCell(String text, char delimiter) {
+  void addCell(String text, char delimiter, boolean hasDecimalCommas) {
     if (hasText || ValueFormat.isPlaceholder(text)) {
       return;
     }
@@ -48,7 +48,8 @@ final class CsvFormatDetector {
         values.add(value);
       }
     }
-    if (values.size() > 1 && !CsvCellConverter.hasDecimalPoint(text, delimiter)) {
+    if (values.size() > 1
+        && !(delimiter == ',' && !hasDecimalCommas && CsvCellConverter.hasDecimalPoint(text))) {
       ambiguousValue = text;
     } else if (values.isEmpty()) {
       unsupportedValue = unsupportedValue == null ? text : unsupportedValue;

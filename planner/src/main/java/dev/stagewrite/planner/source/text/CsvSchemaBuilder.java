@@ -18,7 +18,9 @@ import dev.stagewrite.input.text.csv.CsvLayout;
 import dev.stagewrite.input.text.csv.CsvRecord;
 import dev.stagewrite.input.text.csv.CsvRows;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,31 +42,35 @@ final class CsvSchemaBuilder {
   private final Map<String, Boolean> isTypedByDeclaredName = new HashMap<>();
 
   /** The files whose sample shows more than their head, from which a worker would detect less. */
-  private final List<FileSample> largeFiles = new ArrayList<>();
+  private final List<FileFormats> largeFiles = new ArrayList<>();
 
   private boolean hasTitleRows;
   private boolean areAllCellsQuoted = true;
 
   private record FileSample(
-      Location location, CsvLayout layout, Map<String, ValueSample> columns) {}
+      TextFile file, CsvLayout layout, Map<String, ValueSample> columns, boolean exceedsHead) {
+    FileSample addPart(FileSample later) {
+      columns.forEach((name, values) -> values.addSample(requireNonNull(later.columns.get(name))));
+      return new FileSample(file, layout, columns, exceedsHead || later.exceedsHead);
+    }
+  }
 
-  private record PartSample(TextFile file, FileSample sample, boolean exceedsHead) {}
+  /** {@code formats} has, by column, the formats of numbers and of dates that its values allow. */
+  private record FileFormats(
+      Location location,
+      CsvLayout layout,
+      boolean hasDecimalCommas,
+      Map<String, Set<ValueFormat>> formats) {}
 
   CsvSchemaBuilder(TextOptions options) {
     this.options = options;
   }
 
   TextSchema buildSchema(TextSampler sampler) {
-    for (List<InputFile> parts : sampler.listWindows()) {
-      List<Supplier<PartSample>> results =
-          sampler.readParts(parts, file -> samplePart(sampler, file, false));
-      int start = 0;
-      for (int end = 1; end <= parts.size(); end++) {
-        if (end == parts.size() || !parts.get(end).location().equals(parts.get(start).location())) {
-          addFile(collectParts(sampler, parts.subList(start, end), results.subList(start, end)));
-          start = end;
-        }
-      }
+    Iterator<Supplier<FileSample>> results =
+        sampler.readParts(sampler.listParts(), file -> samplePart(sampler, file, false));
+    for (List<InputFile> parts : sampler.listFiles()) {
+      addFile(collectParts(sampler, parts, results));
     }
     List<Column> typedColumns = new ArrayList<>();
     Map<String, String> ambiguities = new HashMap<>();
@@ -88,7 +94,7 @@ final class CsvSchemaBuilder {
     return new TextSchema(typedColumns, ambiguities, dialects, textReasons, evaluateHeader());
   }
 
-  private static PartSample samplePart(
+  private static FileSample samplePart(
       TextSampler sampler, TextFile file, boolean hasBackslashEscapes) {
     CsvLayout layout = CsvLayout.detectLayout(file, hasBackslashEscapes);
     Map<String, ValueSample> samplesByName = new LinkedHashMap<>();
@@ -107,35 +113,37 @@ final class CsvSchemaBuilder {
           throw rows.getRecord().createFailure(problem);
         }
       }
-      return new PartSample(
-          file,
-          new FileSample(file.getInputFile().location(), layout, samplesByName),
-          rows.getRecord().getOffset() >= TextFile.HEAD_BYTES);
+      return new FileSample(
+          file, layout, samplesByName, rows.getRecord().getOffset() >= TextFile.HEAD_BYTES);
     }
   }
 
   /** Reads the parts of a file again if its first backslash escape lies beyond its head. */
-  private static List<PartSample> collectParts(
-      TextSampler sampler, List<InputFile> parts, List<Supplier<PartSample>> results) {
-    try {
-      return results.stream().map(Supplier::get).toList();
-    } catch (StagewriteException e) {
-      if (!(e.getCause() instanceof CsvRecord.EscapedQuoteException)) {
-        throw e;
+  private static FileSample collectParts(
+      TextSampler sampler, List<InputFile> parts, Iterator<Supplier<FileSample>> results) {
+    FileSample sample = null;
+    for (int index = 0; index < parts.size(); index++) {
+      try {
+        FileSample part = results.next().get();
+        sample = sample == null ? part : sample.addPart(part);
+      } catch (StagewriteException e) {
+        if (!(e.getCause() instanceof CsvRecord.EscapedQuoteException)) {
+          throw e;
+        }
+        // A file that is read with backslash escapes has no such failure.
+        parts.subList(index + 1, parts.size()).forEach(unused -> results.next());
+        return collectParts(
+            sampler, parts, sampler.readParts(parts, file -> samplePart(sampler, file, true)));
       }
-      return sampler.readParts(parts, file -> samplePart(sampler, file, true)).stream()
-          .map(Supplier::get)
-          .toList();
     }
+    return requireNonNull(sample);
   }
 
-  private void addFile(List<PartSample> parts) {
-    TextFile file = parts.get(0).file;
-    FileSample sample = parts.get(0).sample;
-    for (PartSample part : parts.subList(1, parts.size())) {
-      sample.columns.forEach(
-          (name, values) -> values.addSample(requireNonNull(part.sample.columns.get(name))));
-    }
+  private void addFile(FileSample sample) {
+    TextFile file = sample.file;
+    boolean hasDecimalCommas =
+        sample.layout.delimiter() == ','
+            && sample.columns.values().stream().anyMatch(CsvCellConverter::hasDecimalCommas);
     if (columns.isEmpty()) {
       addFirstHeader(file, sample.layout);
     }
@@ -151,12 +159,35 @@ final class CsvSchemaBuilder {
           options
               .findType(name)
               .ifPresentOrElse(
-                  type -> checkDeclaredColumn(file, sample.layout, new Column(name, type), values),
-                  () -> column.addFile(file, sample.layout, values));
+                  type ->
+                      checkDeclaredColumn(
+                          file, sample.layout, hasDecimalCommas, new Column(name, type), values),
+                  () -> column.addFile(file, sample.layout, hasDecimalCommas, values));
         });
-    if (parts.stream().anyMatch(PartSample::exceedsHead)) {
-      largeFiles.add(sample);
+    if (sample.exceedsHead) {
+      largeFiles.add(
+          new FileFormats(
+              file.getInputFile().location(),
+              sample.layout,
+              hasDecimalCommas,
+              listFormats(sample)));
     }
+  }
+
+  /** The types are not known yet, and the samples of all files would not fit the heap. */
+  private Map<String, Set<ValueFormat>> listFormats(FileSample sample) {
+    Map<String, Set<ValueFormat>> formatsByName = new HashMap<>();
+    sample.columns.forEach(
+        (name, values) -> {
+          Set<ValueFormat> formats = EnumSet.of(ValueFormat.BOOLEAN, ValueFormat.TIME);
+          for (SqlType type : List.of(SqlType.BIGINT, SqlType.DATE)) {
+            formats.addAll(
+                CsvCellConverter.narrowFormats(
+                    options, new Column(name, type), sample.layout.delimiter(), values));
+          }
+          formatsByName.put(name, formats);
+        });
+    return formatsByName;
   }
 
   private void addFirstHeader(TextFile file, CsvLayout layout) {
@@ -173,12 +204,17 @@ final class CsvSchemaBuilder {
 
   /** Refuses at submit what would fail a batch. */
   private void checkDeclaredColumn(
-      TextFile file, CsvLayout layout, Column column, ValueSample values) {
+      TextFile file,
+      CsvLayout layout,
+      boolean hasDecimalCommas,
+      Column column,
+      ValueSample values) {
     CsvCellConverter converter =
         new CsvCellConverter(
             options,
             column,
             layout.delimiter(),
+            hasDecimalCommas,
             CsvCellConverter.narrowFormats(options, column, layout.delimiter(), values),
             "UTC",
             null);
@@ -194,20 +230,25 @@ final class CsvSchemaBuilder {
     }
   }
 
-  private TextFormat.Dialect describeDialect(FileSample file, List<Column> typedColumns) {
+  private TextFormat.Dialect describeDialect(FileFormats file, List<Column> typedColumns) {
     Map<String, List<String>> valueFormats = new TreeMap<>();
     for (Column column : typedColumns) {
       List<ValueFormat> formats =
           CsvCellConverter.narrowFormats(
-              options,
-              column,
-              file.layout.delimiter(),
-              file.columns.getOrDefault(column.name(), new ValueSample()));
+                  options, column, file.layout.delimiter(), new ValueSample())
+              .stream()
+              .filter(
+                  file.formats.getOrDefault(column.name(), EnumSet.allOf(ValueFormat.class))
+                      ::contains)
+              .toList();
       if (!formats.isEmpty()) {
         valueFormats.put(column.name(), formats.stream().map(ValueFormat::name).toList());
       }
     }
-    return new TextFormat.Dialect(file.layout.escape() == CsvEscape.BACKSLASH, valueFormats);
+    return new TextFormat.Dialect(
+        file.layout.escape() == CsvEscape.BACKSLASH,
+        valueFormats,
+        file.hasDecimalCommas ? true : null);
   }
 
   private TextSchema.HeaderEvidence evaluateHeader() {
@@ -222,7 +263,10 @@ final class CsvSchemaBuilder {
                         entry.getKey(), entry.getValue().hasOnlyTypedValues()))
             .map(Map.Entry::getKey)
             .toList();
-    if (!typedNames.isEmpty() && typedNames.stream().allMatch(ValueFormat::isWord)) {
+    if (!typedNames.isEmpty()
+        && typedNames.stream().allMatch(ValueFormat::isWord)
+        && (options.findValue("header").isPresent()
+            || columns.values().stream().noneMatch(CsvColumn::mayHaveValueAsName))) {
       return options.findValue("header").isPresent()
           ? TextSchema.HeaderEvidence.CERTAIN
           : TextSchema.HeaderEvidence.WORDS_ABOVE_VALUES;

@@ -8,7 +8,6 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.engine.type.SqlTypes;
-import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.text.RecordBuffer;
 import dev.stagewrite.input.text.TextFile;
 import dev.stagewrite.input.text.TextOptions;
@@ -44,6 +43,13 @@ final class JsonShape {
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d.*)?");
 
   private final int depth;
+
+  /** The shape of the column that has this value. */
+  private final JsonShape column;
+
+  /** In the shape of a column, the number of its fields at any depth. */
+  private int nestedFieldCount;
+
   private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
   private final Map<String, JsonShape> fields = new LinkedHashMap<>();
   private final ValueSample scalars = new ValueSample();
@@ -60,17 +66,24 @@ final class JsonShape {
     OTHER
   }
 
-  private JsonShape(int depth) {
-    this.depth = depth;
+  private JsonShape(@Nullable JsonShape parent) {
+    depth = parent == null ? 0 : parent.depth + 1;
+    column = parent == null || depth == 1 ? this : parent.column;
   }
 
   static TextSchema inferSchema(TextOptions options, TextSampler sampler) {
-    JsonShape rows = new JsonShape(0);
-    for (List<InputFile> parts : sampler.listWindows()) {
-      sampler
-          .readParts(parts, file -> samplePart(sampler, file))
-          .forEach(part -> rows.addShape(part.get()));
-    }
+    JsonShape rows = new JsonShape(null);
+    sampler
+        .readParts(sampler.listParts(), file -> samplePart(sampler, file))
+        .forEachRemaining(part -> rows.addShape(part.get()));
+    // A row that spells a declared key in another case is malformed, and its reader reports it.
+    List<String> declaredNames = options.listDeclaredColumns();
+    rows.fields
+        .keySet()
+        .removeIf(
+            key ->
+                !declaredNames.contains(key)
+                    && declaredNames.stream().anyMatch(name -> SqlTypes.isSameName(name, key)));
     options.listDeclaredColumns().forEach(rows::getField);
     if (rows.kinds.contains(Kind.OTHER) || !rows.hasUsableKeys()) {
       throw StagewriteException.ofInvalidInput(
@@ -110,7 +123,7 @@ final class JsonShape {
   }
 
   private static JsonShape samplePart(TextSampler sampler, TextFile file) {
-    JsonShape rows = new JsonShape(0);
+    JsonShape rows = new JsonShape(null);
     boolean keepsErrorRows = file.getOptions().findErrorColumn().isPresent();
     LongPredicate isSampled = sampler.createRowFilter(file.getInputFile());
     try (JsonLines lines = new JsonLines(file)) {
@@ -166,8 +179,11 @@ final class JsonShape {
   private JsonShape getField(String key) {
     JsonShape field = fields.get(key);
     if (field == null) {
-      field = new JsonShape(depth + 1);
-      if (fields.size() < (depth == 0 ? MAXIMUM_COLUMN_COUNT : MAXIMUM_FIELD_COUNT)) {
+      field = new JsonShape(this);
+      if (depth > 0 && ++column.nestedFieldCount > MAXIMUM_COLUMN_COUNT) {
+        // A map of maps can have few keys at each level, but more fields than a query can hold.
+        column.kinds.add(Kind.OTHER);
+      } else if (fields.size() < (depth == 0 ? MAXIMUM_COLUMN_COUNT : MAXIMUM_FIELD_COUNT)) {
         fields.put(key, field);
       } else {
         kinds.add(Kind.OTHER);
@@ -178,7 +194,7 @@ final class JsonShape {
 
   private JsonShape getElement() {
     if (element == null) {
-      element = new JsonShape(depth + 1);
+      element = new JsonShape(this);
     }
     return element;
   }

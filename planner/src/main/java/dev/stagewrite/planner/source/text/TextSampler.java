@@ -7,12 +7,15 @@ import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.text.TextFile;
 import dev.stagewrite.input.text.TextOptions;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Selects and reads the parts of an input from which its types are inferred. */
@@ -29,8 +32,8 @@ final class TextSampler {
   /** The parts that are read at once, each with a few megabytes of heap. */
   private static final int CONCURRENT_PART_COUNT = 16;
 
-  /** Bounds the heap for the samples that wait to be merged. */
-  private static final int WINDOW_FILE_COUNT = 64;
+  /** A part with a longer row is read alone, because its buffer can grow to 32 MiB. */
+  private static final int CONCURRENT_RECORD_BYTES = 1 << 20;
 
   private final Environment environment;
   private final TextOptions options;
@@ -76,34 +79,43 @@ final class TextSampler {
     }
   }
 
-  /** Returns the parts in order, in groups of whole files. */
-  List<List<InputFile>> listWindows() {
-    List<List<InputFile>> windows = new ArrayList<>();
-    int fileCount = 0;
-    for (List<InputFile> parts : partsByFile.values()) {
-      if (fileCount++ % WINDOW_FILE_COUNT == 0) {
-        windows.add(new ArrayList<>());
-      }
-      windows.get(windows.size() - 1).addAll(parts);
-    }
-    return windows;
+  /** Returns the parts of each sampled file, in order. */
+  Collection<List<InputFile>> listFiles() {
+    return partsByFile.values();
+  }
+
+  List<InputFile> listParts() {
+    return listFiles().stream().flatMap(List::stream).toList();
   }
 
   /**
-   * Reads {@code parts} concurrently. Each result throws its part's failure, so that the caller
-   * reports the first one in file order.
+   * Reads {@code parts} in concurrent groups, as the caller consumes the results, so that few
+   * samples wait to be merged. Each result throws its part's failure, so that the caller reports
+   * the first one in file order.
    */
-  <T> List<Supplier<T>> readParts(List<InputFile> parts, Function<TextFile, T> reader) {
-    return environment
-        .parallelism()
-        .limitTo(CONCURRENT_PART_COUNT)
-        .map(parts, part -> readPart(part, reader));
+  <T> Iterator<Supplier<T>> readParts(List<InputFile> parts, Function<TextFile, T> reader) {
+    return IntStream.iterate(
+            0, start -> start < parts.size(), start -> start + CONCURRENT_PART_COUNT)
+        .mapToObj(
+            start -> parts.subList(start, Math.min(parts.size(), start + CONCURRENT_PART_COUNT)))
+        .flatMap(
+            group ->
+                environment
+                    .parallelism()
+                    .limitTo(CONCURRENT_PART_COUNT)
+                    .map(group, part -> readPart(part, reader))
+                    .stream())
+        .iterator();
   }
 
   private <T> Supplier<T> readPart(InputFile part, Function<TextFile, T> reader) {
     try {
-      T sample = reader.apply(new TextFile(environment.store(), part, options));
+      TextFile file = new TextFile(environment.store(), part, options);
+      file.setRecordLimitBytes(CONCURRENT_RECORD_BYTES);
+      T sample = reader.apply(file);
       return () -> sample;
+    } catch (TextFile.LongRecordException e) {
+      return () -> reader.apply(new TextFile(environment.store(), part, options));
     } catch (StagewriteException e) {
       return () -> {
         throw e;
