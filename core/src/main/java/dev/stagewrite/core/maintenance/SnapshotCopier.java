@@ -18,7 +18,6 @@ import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
-import dev.stagewrite.core.table.Tombstone;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,7 +43,7 @@ final class SnapshotCopier {
 
   private final Table source;
   private final Table target;
-  private final Tombstone tombstone;
+  private final TargetNames names;
   private final Parallelism parallelism;
   private final VectorCopier vectorCopier;
   private final Map<String, ObjectInfo> manifestCopies = new ConcurrentHashMap<>();
@@ -53,10 +52,10 @@ final class SnapshotCopier {
   private final AtomicLong copiedFileCount = new AtomicLong();
   private final AtomicLong copiedSizeBytes = new AtomicLong();
 
-  SnapshotCopier(Table source, Table target, Tombstone tombstone) {
+  SnapshotCopier(Table source, Table target, TargetNames names) {
     this.source = source;
     this.target = target;
-    this.tombstone = tombstone;
+    this.names = names;
     this.parallelism = source.getEnvironment().parallelism();
     this.vectorCopier =
         new VectorCopier(source, target, this::resolveSourceFile, this::resolveTargetFile);
@@ -230,9 +229,6 @@ final class SnapshotCopier {
   }
 
   Location resolveTargetFile(String uri) {
-    return target
-        .getLayout()
-        .root()
-        .resolve(tombstone.renameFile(TableLayout.getRelativePath(uri)));
+    return names.resolveFile(uri);
   }
 }

@@ -13,7 +13,6 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.NewTableChecker;
-import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.StoredChecks;
@@ -28,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +55,7 @@ public final class TableCopier {
   private final Table target;
   private final Tombstone tombstone;
   private final Parallelism parallelism;
+  private final @Nullable TableHead previous;
   private final SnapshotCopier snapshotCopier;
 
   private TableCopier(Table source, Table target) {
@@ -64,7 +63,9 @@ public final class TableCopier {
     this.target = target;
     this.tombstone = Tombstone.read(target);
     this.parallelism = source.getEnvironment().parallelism();
-    this.snapshotCopier = new SnapshotCopier(source, target, tombstone);
+    this.previous = target.findHead().orElse(null);
+    this.snapshotCopier =
+        new SnapshotCopier(source, target, new TargetNames(target, tombstone, previous));
   }
 
   /** Copies {@code source} to {@code target}, which must be new or an unchanged earlier copy. */
@@ -80,7 +81,6 @@ public final class TableCopier {
   }
 
   private CopyReport copyVersions() {
-    TableHead previous = target.findHead().orElse(null);
     if (previous != null) {
       new PrefixLister(target).awaitFreshListings();
     }
@@ -88,7 +88,7 @@ public final class TableCopier {
     TableHead head = source.loadHeadOfAnyLocation();
     new PointerHistory(source).checkHead(Optional.of(head));
     WriterVersion.checkPointerValue(source.getLocation(), head.pointerValue());
-    checkTarget(head, previous, targetStates);
+    PointerRecordCopier recordCopier = checkTarget(head, targetStates);
     if (previous == null) {
       new JobStateMachine(target, TableLayout.COPY_MARKER_JOB_ID)
           .writeState(
@@ -109,7 +109,7 @@ public final class TableCopier {
     String pointerValue =
         previous != null && isSameUpdate(previous, head.pointerValue())
             ? previous.pointerValue()
-            : tombstone.renumberPointer(head.pointerValue());
+            : recordCopier.renumberPointer(head.pointerValue());
     StateCopier stateCopier = new StateCopier(source, target, head, states, targetStates);
     Map<Location, JobState> pendingCopies =
         stateCopier.prepareUpdate(
@@ -122,8 +122,10 @@ public final class TableCopier {
             target.getLayout().root(),
             uri -> snapshotCopier.resolveTargetFile(uri).uri(),
             StoredChecks.recordFormerNames(head.metadata()));
-    checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
-    if (previous == null || !previous.pointerValue().equals(pointerValue)) {
+    if (previous != null && previous.pointerValue().equals(pointerValue)) {
+      checkCopy(previous.metadata().snapshots());
+    } else {
+      checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
       target.writeFile(metadataFile, metadata);
 
       if (!target.applyUpdate(
@@ -139,7 +141,7 @@ public final class TableCopier {
     if (previous == null || targetStates.containsKey(TableLayout.COPY_MARKER_JOB_ID)) {
       deleteObject(target.getLayout().getJobState(TableLayout.COPY_MARKER_JOB_ID));
     }
-    copyPointerRecords(head.getNumber(), pointerValue);
+    recordCopier.copyRecords(pointerValue);
     return new CopyReport(
         target.getLocation(),
         head.getCurrentVersion(),
@@ -170,21 +172,26 @@ public final class TableCopier {
     }
   }
 
-  private void checkTarget(
-      TableHead head, @Nullable TableHead previous, Map<String, JobState> targetStates) {
+  /** Refuses a target with changes of its own, and returns the numbering of its updates. */
+  private PointerRecordCopier checkTarget(TableHead head, Map<String, JobState> targetStates) {
     List<String> ownJobs =
         targetStates.entrySet().stream()
             .filter(job -> !TableLayout.isInspection(job.getKey()))
             .filter(job -> !hasEndedIn(job.getValue(), head))
             .map(Map.Entry::getKey)
             .toList();
-    if (!ownJobs.isEmpty() || (previous != null && !isAncestor(previous, head))) {
+    Optional<PointerRecordCopier> recordCopier =
+        ownJobs.isEmpty()
+            ? PointerRecordCopier.find(source, head, target, tombstone, previous)
+            : Optional.empty();
+    if (recordCopier.isEmpty()) {
       throw StagewriteException.ofInvalidInput(
           "%s holds a table that is not an unchanged earlier copy of %s%s",
           target.getLocation(),
           source.getLocation(),
           ownJobs.isEmpty() ? "" : ": it has the unfinished or additional jobs " + ownJobs);
     }
+    return recordCopier.get();
   }
 
   private static boolean hasEndedIn(JobState state, TableHead head) {
@@ -219,58 +226,9 @@ public final class TableCopier {
     }
   }
 
-  /** The source may be a restored copy of the target, with numbers after its own tombstone. */
-  private boolean isAncestor(TableHead previous, TableHead head) {
-    String updateId = TableHead.parseUpdateId(previous.pointerValue());
-    long number = previous.getNumber() - tombstone.lastPointerNumber();
-    // Another update must get a higher number than the target has used.
-    return (number < head.getNumber() || isSameUpdate(previous, head.pointerValue()))
-        && (head.getMetadataFileNames().stream().anyMatch(name -> name.contains(updateId))
-            || Stream.of(number, previous.getNumber() + Tombstone.read(source).lastPointerNumber())
-                .flatMap(candidate -> findSourceRecord(candidate).stream())
-                .anyMatch(record -> isSameUpdate(previous, record.pointerValue())));
-  }
-
   private static boolean isSameUpdate(TableHead head, String pointerValue) {
     return TableHead.parseUpdateId(head.pointerValue())
         .equals(TableHead.parseUpdateId(pointerValue));
-  }
-
-  private Optional<PointerRecord> findSourceRecord(long number) {
-    Location record = source.getLayout().getPointerRecord(number);
-    return source
-        .getStore()
-        .getObject(record)
-        .flatMap(object -> PointerRecord.decodeRecord(record, object));
-  }
-
-  /** Copies the records below {@code endNumber}. The first record reveals a lost pointer. */
-  private void copyPointerRecords(long endNumber, String pointerValue) {
-    long offset = tombstone.lastPointerNumber();
-    Set<String> existingNames =
-        new PrefixLister(target).listNames(target.getLayout().getPointerRecordPrefix());
-    parallelism.forEach(
-        new PrefixLister(source)
-            .listNames(source.getLayout().getPointerRecordPrefix()).stream()
-                .filter(name -> name.matches("[0-9]{1,18}"))
-                .map(Long::parseLong)
-                .filter(
-                    number ->
-                        number < endNumber
-                            && !existingNames.contains(String.valueOf(offset + number)))
-                .toList(),
-        number ->
-            findSourceRecord(number)
-                .ifPresent(
-                    record ->
-                        target.createPointerRecord(
-                            offset + number,
-                            new PointerRecord(
-                                tombstone.renumberPointer(record.pointerValue()),
-                                record.publishedAtMillis()))));
-    if (!existingNames.contains(String.valueOf(offset + 1))) {
-      target.createPointerRecord(offset + 1, new PointerRecord(pointerValue, null));
-    }
   }
 
   /** Returns the head that was copied, which is a later one if cleanup deleted a file meanwhile. */

@@ -11,7 +11,9 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.DropMarker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -68,6 +70,9 @@ public final class TableDropper {
       long deletedSizeBytes,
       List<Location> unknownLocations) {}
 
+  /** A drop that has started, and the tombstone that was read before its marker. */
+  private record Drop(ObjectInfo marker, Tombstone tombstone) {}
+
   private final Table table;
   private final TableLayout layout;
   private final ObjectStore store;
@@ -90,8 +95,7 @@ public final class TableDropper {
     if (isDryRun) {
       deleteObjects(deleter, unknownLocations, () -> true);
     } else {
-      createMarker();
-      finishDrop(deleter, unknownLocations);
+      startDrop(() -> true).ifPresent(drop -> finishDrop(drop, deleter, unknownLocations));
     }
     GarbageReport report = deleter.createReport(List.of(), List.of(), List.of());
     return new DropReport(
@@ -106,80 +110,101 @@ public final class TableDropper {
    * while another finishes the drop spares a later table at the location.
    */
   public void dropTableWithUuid(@Nullable String uuid) {
-    if (!hasMarker()) {
-      if (findUuid().filter(found -> found.equals(uuid)).isEmpty()) {
-        return;
-      }
+    startDrop(() -> checkUuid(uuid))
+        .ifPresent(
+            drop ->
+                finishDrop(
+                    drop,
+                    new Deleter(store, /* isDryRun= */ false),
+                    new ConcurrentSkipListSet<>()));
+  }
+
+  /** Returns whether the table has {@code uuid}, and if so refuses one that has unsafe links. */
+  private boolean checkUuid(@Nullable String uuid) {
+    boolean hasUuid =
+        table.findHead().filter(head -> head.metadata().uuid().equals(uuid)).isPresent();
+    if (hasUuid) {
       checkLinks();
-      Optional<ObjectInfo> marker = createMarker();
-      if (marker.isPresent() && findUuid().filter(found -> !found.equals(uuid)).isPresent()) {
-        deleteMarker(marker.get());
-        return;
-      }
     }
-    finishDrop(new Deleter(store, /* isDryRun= */ false), new ConcurrentSkipListSet<>());
-  }
-
-  private Optional<String> findUuid() {
-    return table.findHead().map(head -> head.metadata().uuid());
-  }
-
-  /** Returns empty if a marker existed. Its content tells it from that of another drop. */
-  private Optional<ObjectInfo> createMarker() {
-    byte[] content = table.getEnvironment().generateUuid().toString().getBytes(UTF_8);
-    return store
-        .putObject(
-            layout.getDropMarker(),
-            Payload.of(content).withReserveAccess(),
-            WriteCondition.IF_ABSENT)
-        .map(etag -> new ObjectInfo(layout.getDropMarker(), content.length, etag));
-  }
-
-  private Optional<ObjectInfo> findMarker() {
-    return store.headObject(layout.getDropMarker());
-  }
-
-  private boolean hasMarker() {
-    return findMarker().isPresent();
+    return hasUuid;
   }
 
   /**
-   * Without the marker, another process has finished the drop, and what was just listed may belong
-   * to a later table. So the marker is read between each listing and the change that follows it.
+   * Joins the drop that has started, or starts one if {@code isRequestedTable}. Returns empty also
+   * if another process has finished it. The drop count is read first, so a marker that is stored
+   * after that table's drop has no effect.
    */
-  private void finishDrop(Deleter deleter, Set<Location> unknownLocations) {
-    Optional<ObjectInfo> marker = findMarker();
-    if (marker.isEmpty()) {
-      return;
+  private Optional<Drop> startDrop(BooleanSupplier isRequestedTable) {
+    Tombstone tombstone = Tombstone.read(table);
+    long dropCount = tombstone.dropCount();
+    Location location = layout.getDropMarker();
+    while (true) {
+      Optional<StoredObject> stored = store.getObject(location);
+      Optional<DropMarker> marker =
+          stored.flatMap(object -> DropMarker.decodeObject(table, object));
+      if (marker.filter(found -> found.dropCount() == dropCount).isPresent()) {
+        StoredObject object = stored.orElseThrow();
+        return Optional.of(
+            new Drop(new ObjectInfo(location, object.content().length, object.etag()), tombstone));
+      }
+      boolean hasMarkerWithoutCount = stored.isPresent() && marker.isEmpty();
+      if (hasEnded(dropCount) || !(hasMarkerWithoutCount || isRequestedTable.getAsBoolean())) {
+        return Optional.empty();
+      }
+      DropMarker newMarker = new DropMarker(table.getEnvironment().generateUuid(), dropCount);
+      store.putObject(
+          location,
+          Payload.of(DropMarker.FORMAT.encodeRecord(newMarker)).withReserveAccess(),
+          WriteCondition.ifUnchanged(stored.map(StoredObject::etag).orElse(null)));
     }
-    BooleanSupplier hasSameMarker = () -> findMarker().equals(marker);
+  }
+
+  private boolean hasEnded(long dropCount) {
+    return Tombstone.read(table).dropCount() != dropCount;
+  }
+
+  private boolean hasMarker() {
+    return store.headObject(layout.getDropMarker()).isPresent();
+  }
+
+  private void finishDrop(Drop drop, Deleter deleter, Set<Location> unknownLocations) {
+    BooleanSupplier isActive =
+        () ->
+            store.headObject(layout.getDropMarker()).equals(Optional.of(drop.marker()))
+                && !hasEnded(drop.tombstone().dropCount());
+    deleteTable(drop, deleter, unknownLocations, isActive);
+    if (isActive.getAsBoolean()) {
+      if (table.getLocation().isLocal()) {
+        listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
+      }
+      Tombstone.endDrop(table, drop.tombstone().dropCount());
+    }
+    deleteMarker(drop.marker());
+  }
+
+  /**
+   * Once another process has finished the drop, what was just listed may belong to a later table.
+   * So {@code isActive} is evaluated between each listing and the change that follows it.
+   */
+  private void deleteTable(
+      Drop drop, Deleter deleter, Set<Location> unknownLocations, BooleanSupplier isActive) {
     // A job that opened before the marker existed can write until its state is deleted.
     boolean hasAbortedJob;
     boolean hasTombstone = false;
     do {
       lister.awaitFreshListings();
       List<String> jobIds = listJobIds();
-      if (!hasSameMarker.getAsBoolean()) {
+      if (!isActive.getAsBoolean()) {
         return;
       }
       // An abort rewrites a state, which a listing can omit until after the next wait.
       hasAbortedJob = endJobs(jobIds);
       if (!hasTombstone) {
         // Only one more update can land: that of a writer which read the head before the marker.
-        long lastNumber = findLastNumber();
-        if (!hasSameMarker.getAsBoolean()) {
-          return;
-        }
-        Tombstone.advanceNumber(table, lastNumber);
+        Tombstone.advanceNumber(table, drop.tombstone(), findLastNumber());
         hasTombstone = true;
       }
-    } while (deleteObjects(deleter, unknownLocations, hasSameMarker) || hasAbortedJob);
-    if (hasSameMarker.getAsBoolean()) {
-      if (table.getLocation().isLocal()) {
-        listPrefixes().forEach(LocalObjectStore::removeEmptyDirectories);
-      }
-      deleteMarker(marker.get());
-    }
+    } while (deleteObjects(deleter, unknownLocations, isActive) || hasAbortedJob);
   }
 
   /** Another engine's table has metadata files with the same names, but none of these objects. */
@@ -223,7 +248,7 @@ public final class TableDropper {
     }
     Optional<Location> recorded = table.findRecordedLocation();
     // An interrupted drop has passed this check and deleted the pointer.
-    if (recorded.map(layout::isRoot).orElseGet(this::hasMarker)) {
+    if (recorded.map(layout::isRoot).orElseGet(() -> DropMarker.isActive(table))) {
       return;
     }
     String origin =

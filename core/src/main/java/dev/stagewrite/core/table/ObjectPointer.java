@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.Map;
@@ -28,14 +29,27 @@ record ObjectPointer(Table table) implements VersionPointer {
         update, Map.of(metadataFile, () -> editor.encodeMetadata(metadataFile)));
   }
 
+  /** A first update also replaces a pointer that a delayed request of a dropped table has left. */
   @Override
   public boolean applyUpdate(PointerUpdate update) {
+    ObjectStore store = table.getStore();
+    TableLayout layout = table.getLayout();
+    return putPointer(update.pointerValue(), update.baseEtag())
+        || (update.baseEtag() == null
+            && store
+                .getObject(layout.getPointer())
+                .filter(pointer -> Tombstone.coversPointer(store, layout, pointer))
+                .filter(pointer -> putPointer(update.pointerValue(), pointer.etag()))
+                .isPresent());
+  }
+
+  private boolean putPointer(String value, @Nullable String baseEtag) {
     return table
         .getStore()
         .putObject(
             table.getLayout().getPointer(),
-            Payload.of(update.pointerValue().getBytes(UTF_8)).withReserveAccess(),
-            WriteCondition.ifUnchanged(update.baseEtag()))
+            Payload.of(value.getBytes(UTF_8)).withReserveAccess(),
+            WriteCondition.ifUnchanged(baseEtag))
         .isPresent();
   }
 

@@ -95,10 +95,11 @@ public final class Table {
   }
 
   /**
-   * Refuses the table if {@code marker}, the result of reading its drop marker, exists (rule 27).
+   * Refuses the table if {@code marker}, the result of reading its drop marker, is active (rule
+   * 27).
    */
   public void checkNotDropping(Optional<StoredObject> marker) {
-    if (marker.isPresent() && !ignoresDropMarker) {
+    if (!ignoresDropMarker && DropMarker.isActive(this, marker)) {
       throw StagewriteException.ofInvalidInput(
           "Table %s is being dropped. If that was interrupted, run: stagewrite drop --table %s",
           getLocation(), getLocation());
@@ -279,6 +280,9 @@ public final class Table {
       // Cleanup may have deleted the file after the pointer moved on; an unchanged pointer means
       // damage.
       if (value.equals(previousValue)) {
+        if (Tombstone.coversPointer(getStore(), layout, pointer)) {
+          return Optional.empty();
+        }
         throw describeContradiction(
             "the version pointer names " + location + ", which does not exist");
       }

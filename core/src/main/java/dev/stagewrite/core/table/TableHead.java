@@ -85,7 +85,8 @@ public record TableHead(
     return POINTER_PATTERN.matcher(pointerValue).replaceFirst("$2");
   }
 
-  static String formatPointerValue(long number, String updateId) {
+  /** Returns the pointer value with which this release publishes an update. */
+  public static String formatPointerValue(long number, String updateId) {
     return String.format(Locale.ROOT, "%05d-%s%s", number, updateId, WriterVersion.POINTER_SUFFIX);
   }
 

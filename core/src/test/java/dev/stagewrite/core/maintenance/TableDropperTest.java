@@ -14,6 +14,7 @@ import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.DropMarker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
@@ -98,6 +99,8 @@ class TableDropperTest {
       } catch (StagewriteException e) {
         if (fixture.listPaths("_dropping").isEmpty()) {
           assertThat(fixture.readRows()).containsExactly("a");
+        } else if (!DropMarker.isActive(fixture.table)) {
+          assertThat(fixture.listPaths("")).containsExactly("_dropped", "_dropping");
         } else {
           assertFailure(
               () -> fixture.openJob("next", APPEND, 1),

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 27: a table shares no pointer number and no file with a dropped one at its location. */
 class TombstoneTest {
@@ -106,7 +108,7 @@ class TombstoneTest {
   void lostPointerIsDetectedBelowTombstoneNumber() {
     fixture.commitJob("first", APPEND, "a");
     new VersionManager(table).createTag("audit", null, false);
-    Tombstone.advanceNumber(table, 10);
+    Tombstone.advanceNumber(table, Tombstone.read(table), 10);
     fixture.store.deleteObjects(List.of(table.getLayout().getPointer()));
 
     assertFailure(
@@ -121,15 +123,89 @@ class TombstoneTest {
 
   @Test
   void copyDoesNotReusePointerNumberAfterTombstoneIsDeleted() {
+    createTombstone();
+    RestoreTest.appendRow(backup, "first");
+    TableCopier.copyTable(backup, table);
+    long number = table.loadHead().getNumber();
+    fixture.store.deleteObjects(List.of(table.getLayout().getTombstone()));
+    RestoreTest.appendRow(backup, "second");
+
+    assertThat(TableCopier.copyTable(backup, table).copiedFileCount()).isEqualTo(1);
+    assertThat(table.loadHead().getNumber()).isEqualTo(number + 1);
+  }
+
+  @Test
+  void cleanupAtAnyRequestOfFailbackKeepsFiles() {
+    createTombstone();
     fixture.commitJob("first", APPEND, "a");
-    Tombstone.advanceNumber(backup, 0);
     TableCopier.copyTable(table, backup);
-    fixture.store.deleteObjects(List.of(backup.getLayout().getTombstone()));
+    RestoreTest.appendRow(backup, "second");
+    Table collected =
+        fixture.openHandle(
+            (operation, location, request) -> {
+              new GarbageCollector(table).collectJob("first", false);
+              return request.get();
+            });
+
+    assertThat(TableCopier.copyTable(backup, collected).copiedFileCount()).isEqualTo(1);
+    assertThat(fixture.readRows()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data/first/", "data/second/", "metadata/first/", "metadata/second/"})
+  void copyRepairsTableWithRestoredAndOwnFiles(String lostPrefix) {
+    fixture.commitJob("first", APPEND, "a");
+    TableCopier.copyTable(table, backup);
+    new TableDropper(table).dropTable(false);
+    TableCopier.copyTable(backup, table);
     fixture.commitJob("second", APPEND, "b");
+    TableCopier.copyTable(table, backup);
+    fixture
+        .store
+        .getObjects()
+        .keySet()
+        .removeIf(location -> location.uri().startsWith(TestTable.LOCATION + "/" + lostPrefix));
 
-    assertFailure(() -> TableCopier.copyTable(table, backup), ErrorCode.INVALID_INPUT);
+    TableCopier.copyTable(backup, table);
 
-    assertThat(backup.loadHead().getCurrentVersion()).isEqualTo(1);
+    assertThat(fixture.readVersion(1)).containsExactly("a");
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  @Test
+  void copyOfSameUpdateWritesNoRecordAheadOfPointer() {
+    createTombstone();
+    List.of("a", "b", "c").forEach(row -> fixture.commitJob(row, APPEND, row));
+    TableCopier.copyTable(table, backup);
+    TableCopier.copyTable(backup, table);
+    assertThat(fixture.readRows()).containsExactly("a", "b", "c");
+
+    new TableDropper(table).dropTable(false);
+    TableCopier.copyTable(backup, table);
+    TableCopier.copyTable(table, backup);
+    for (int index = 0; index < 10; index++) {
+      RestoreTest.appendRow(backup, "own-" + index);
+    }
+    assertThat(backup.loadHead().getCurrentVersion()).isEqualTo(13);
+  }
+
+  @Test
+  void pointerBeforeFailbackIsDetectedWhenItIsRestored() {
+    createTombstone();
+    fixture.commitJob("first", APPEND, "a");
+    byte[] pointer = fixture.store.readObject(table.getLayout().getPointer());
+    TableCopier.copyTable(table, backup);
+    RestoreTest.appendRow(backup, "second");
+    TableCopier.copyTable(backup, table);
+
+    table.writeFile(table.getLayout().getPointer(), pointer);
+
+    assertFailure(table::findHead, ErrorCode.CORRUPT_DATA, "stagewrite repair");
+  }
+
+  private void createTombstone() {
+    fixture.commitJob("dropped", APPEND, "x");
+    new TableDropper(table).dropTable(false);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.core.table.Tombstone;
 import dev.stagewrite.sql.statement.QualifiedName;
 import dev.stagewrite.sql.statement.Statement.ObjectKind;
 import java.util.List;
@@ -75,11 +76,11 @@ public record Warehouse(Environment environment) {
     return Definition.FORMAT.findRecord(environment.store(), location).map(Definition::sql);
   }
 
-  /** Returns whether there is a table at {@code location}. It reads no metadata file. */
+  /** Returns whether there is a table at {@code location}. It parses no metadata file. */
   public boolean hasTable(Location location) {
     return location.isCatalogTable()
         ? environment.openScope().findCatalogTable(location).isPresent()
-        : environment.store().getObject(new TableLayout(location).getPointer()).isPresent();
+        : Tombstone.hasLivePointer(environment.store(), new TableLayout(location));
   }
 
   /** Returns the error for a name that no object of {@code kind} has. */

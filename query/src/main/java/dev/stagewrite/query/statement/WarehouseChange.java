@@ -7,6 +7,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
+import dev.stagewrite.core.table.DropMarker;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.statement.Definition;
@@ -34,7 +35,7 @@ public record WarehouseChange(
       Environment environment, String name, Location location) {
     Table table = Table.at(environment, location);
     table.checkNotInCatalog("dropping it");
-    boolean isBeingDropped = isBeingDropped(table);
+    boolean isBeingDropped = DropMarker.isActive(table);
     String uuid = isBeingDropped ? null : findUuid(table);
     return isBeingDropped || uuid != null
         ? Optional.of(new WarehouseChange(ObjectKind.TABLE, name, location, uuid, null))
@@ -62,10 +63,6 @@ public record WarehouseChange(
             Warehouse.formatKind(kind),
             name,
             definition == null || definition.sql() == null ? "dropped" : "stored");
-  }
-
-  private static boolean isBeingDropped(Table table) {
-    return table.getStore().getObject(table.getLayout().getDropMarker()).isPresent();
   }
 
   private static @Nullable String findUuid(Table table) {

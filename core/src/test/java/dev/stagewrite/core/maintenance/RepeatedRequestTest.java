@@ -1,0 +1,133 @@
+package dev.stagewrite.core.maintenance;
+
+import static dev.stagewrite.core.job.WriteMode.APPEND;
+import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.testing.ReleasedFormat;
+import dev.stagewrite.core.testing.TestTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rule 27: a delayed or repeated request of a dropped table does nothing to the next one. */
+class RepeatedRequestTest {
+  private TestTable fixture = new TestTable();
+
+  /** Each request is sent twice, as after a timeout, and the second response counts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropThatPausesAtAnyRequestSparesNextTable(boolean isRestored) {
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture = new TestTable();
+      fixture.commitJob("first", APPEND, "a");
+      String uuid = getUuid();
+      Table backup = Table.at(fixture.table.getEnvironment(), Location.parse("s3://backup/t"));
+      TableCopier.copyTable(fixture.table, backup);
+      TestTable.Fault pause =
+          TestTable.runAtStep(
+              step,
+              wasReached,
+              () -> {
+                new TableDropper(fixture.table).dropTableWithUuid(uuid);
+                if (isRestored) {
+                  TableCopier.copyTable(backup, fixture.table);
+                } else {
+                  fixture.commitJob("other", APPEND, "a");
+                }
+              });
+      Table paused =
+          fixture.openHandle(
+              (operation, location, request) -> {
+                Object response = pause.sendRequest(operation, location, request);
+                return operation == Operation.PUT ? request.get() : response;
+              });
+
+      new TableDropper(paused).dropTableWithUuid(uuid);
+
+      // A restored table has the same UUID, so a drop that has read nothing yet applies to it.
+      if (wasReached.get() && !(isRestored && step == 0)) {
+        fixture.commitJob("second", APPEND, "b");
+        assertThat(fixture.readRows()).as("step=%d", step).containsExactly("a", "b");
+      }
+    }
+    assertThat(fixture.readRows()).isEmpty();
+  }
+
+  @Test
+  void repeatedMarkerNeitherRefusesNorDropsNextTable() {
+    fixture.commitJob("first", APPEND, "a");
+    String uuid = getUuid();
+    List<Supplier<Object>> requests = recordRequests("_dropping");
+    new TableDropper(fixture.table).dropTableWithUuid(uuid);
+    fixture.commitJob("first", APPEND, "b");
+
+    requests.get(0).get();
+    new TableDropper(fixture.table).dropTableWithUuid(uuid);
+
+    assertThat(fixture.readRows()).containsExactly("b");
+    assertThat(new TableRepairer(fixture.table).restorePointer(false).version()).isEqualTo(1);
+    new TableDropper(fixture.table).dropTableWithUuid(getUuid());
+    assertThat(fixture.listPaths("")).containsExactly("_dropped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedFirstPointerUpdateLeavesLocationWithoutTable(boolean isDuringNextJob) {
+    List<Supplier<Object>> requests = recordRequests("version-hint.text");
+    fixture.commitJob("first", APPEND, "a");
+    new TableDropper(fixture.table).dropTable(false);
+    if (isDuringNextJob) {
+      fixture.stageJob("first", APPEND, "b");
+    }
+
+    requests.get(0).get();
+
+    assertThat(fixture.table.findHead()).isEmpty();
+    assertThat(fixture.commitJob("first", APPEND, "b").version()).isEqualTo(1);
+    assertThat(fixture.readRows()).containsExactly("b");
+  }
+
+  @Test
+  void finishesInterruptedDropOfEarlierRelease() {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.table.writeFile(
+        fixture.table.getLayout().getDropMarker(), new UUID(1, 2).toString().getBytes(UTF_8));
+    fixture.table.writeFile(
+        fixture.table.getLayout().getTombstone(),
+        ReleasedFormat.encodeRecord(2, Map.of("lastPointerNumber", 2)));
+    assertFailure(fixture.table::findHead, ErrorCode.INVALID_INPUT, "is being dropped");
+
+    new TableDropper(fixture.table).dropTableWithUuid(null);
+
+    assertThat(fixture.listPaths("")).containsExactly("_dropped");
+  }
+
+  private String getUuid() {
+    return fixture.table.loadHead().metadata().uuid();
+  }
+
+  private List<Supplier<Object>> recordRequests(String name) {
+    List<Supplier<Object>> requests = new ArrayList<>();
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation == Operation.PUT && location.getName().equals(name)) {
+            requests.add(request);
+          }
+          return request.get();
+        };
+    return requests;
+  }
+}
