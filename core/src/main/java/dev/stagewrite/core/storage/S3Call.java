@@ -36,8 +36,8 @@ final class S3Call {
   long readBytes;
 
   /**
-   * Set after a broken connection, which is all that the sender of a large body sees if the store
-   * refuses the request by its headers.
+   * Set if a refusal would waste much bandwidth, and after a broken connection, which is all that
+   * the sender of a large body sees if the store refuses the request by its headers.
    */
   boolean expectsContinue;
 

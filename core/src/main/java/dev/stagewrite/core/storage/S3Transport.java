@@ -63,6 +63,12 @@ final class S3Transport implements AutoCloseable {
   /** The refusal of a larger upload would waste more than a round trip costs. */
   private static final int MAXIMUM_UNPACED_BYTES = 16 << 10;
 
+  /** From this size, an upload always waits for the node to admit it. */
+  private static final int MINIMUM_ANNOUNCED_BYTES = 1 << 20;
+
+  /** Lets a node queue or refuse a transfer that would only slow the others. */
+  private static final String PACED_HEADER = "x-stagewrite-paced";
+
   /** What the earlier attempts of one call have found. */
   private static final class Attempts {
     final Set<S3Endpoint> untrustedEndpoints = new HashSet<>();
@@ -93,6 +99,7 @@ final class S3Transport implements AutoCloseable {
     List<S3Endpoint> endpoints =
         endpointsByBucket.computeIfAbsent(call.location.getBucket(), this::createEndpoints);
     Attempts attempts = new Attempts();
+    call.expectsContinue = call.writtenBytes >= MINIMUM_ANNOUNCED_BYTES;
     return retryPolicy.retryOn(
         ErrorCode.STORE_UNAVAILABLE,
         S3Transport::isRefusal,
@@ -283,6 +290,9 @@ final class S3Transport implements AutoCloseable {
       StallTimer.@Nullable Liveness liveness) {
     Instant signedAt = endpoint.signer.getStoreTime();
     HttpUriRequestBase request = endpoint.signer.signCall(call, endpoint.bucketUri, signedAt);
+    if (isLargeTransfer(call)) {
+      request.addHeader(PACED_HEADER, "1");
+    }
     // A first timeout can be an election behind a healthy node, and the retry can reach the paused
     // one.
     int timeoutsPerDoubling = settings.endpoints().size() > 1 ? 2 : 1;
@@ -350,7 +360,7 @@ final class S3Transport implements AutoCloseable {
       }
       endpoint.recordFailure();
       endpoint.closeIdleConnections();
-      call.expectsContinue = !request.isCancelled() && call.writtenBytes > BUFFER_BYTES;
+      call.expectsContinue |= !request.isCancelled() && call.writtenBytes > BUFFER_BYTES;
       boolean isUntrusted =
           e instanceof SSLPeerUnverifiedException || e.getCause() instanceof CertificateException;
       if (isUntrusted) {

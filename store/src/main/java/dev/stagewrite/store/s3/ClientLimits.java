@@ -3,6 +3,7 @@ package dev.stagewrite.store.s3;
 import dev.stagewrite.store.admission.ConnectionLimiter;
 import dev.stagewrite.store.admission.DescriptorBudget;
 import dev.stagewrite.store.admission.RequestLimiter;
+import dev.stagewrite.store.peer.TimeSource;
 import dev.stagewrite.store.state.BodyId;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,20 +25,24 @@ record ClientLimits(
     RequestLimiter downloads,
     RequestLimiter listings,
     RequestLimiter smallRequests,
-    RequestLimiter controlWrites) {
+    RequestLimiter controlWrites,
+    TransferWindow uploadWindow,
+    TransferWindow downloadWindow) {
   /** A lookup on an idle node takes about a millisecond. */
   private static final long SLOW_LOOKUP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long CONGESTION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  static ClientLimits ofStore(int groupCount) {
+  static ClientLimits ofStore(int groupCount, TimeSource time) {
     return new ClientLimits(
         new ConnectionLimiter(DescriptorBudget.CLIENT_CONNECTIONS.getLimit()),
         RequestLimiter.limitClientUploads(groupCount > 1),
         RequestLimiter.limitDownloads(DescriptorBudget.CLIENT_DOWNLOADS),
         RequestLimiter.limitListings(groupCount),
         new RequestLimiter("requests", DescriptorBudget.SMALL_REQUESTS.getLimit()),
-        new RequestLimiter("replacements", DescriptorBudget.CONTROL_WRITES.getLimit()));
+        new RequestLimiter("replacements", DescriptorBudget.CONTROL_WRITES.getLimit()),
+        new TransferWindow(time, "uploads"),
+        new TransferWindow(time, "downloads"));
   }
 
   static boolean isControlWrite(HttpServerRequest request) {

@@ -95,7 +95,11 @@ final class ObjectReader {
         () -> store.sendValue(entry, range.offset(), length, response);
     return (entry.sizeBytes() <= BodyId.INLINE_LIMIT_BYTES
             ? download.get()
-            : limits.downloads().admitDownload(request.getHttp(), download))
+            : limits
+                .downloads()
+                .admitDownload(
+                    request.getHttp(),
+                    () -> limits.downloadWindow().admitRequest(request, length, download)))
         .map(length)
         .recover(cause -> resendIfReplaced(request, entry, cause));
   }

@@ -1,5 +1,6 @@
 package dev.stagewrite.store.s3;
 
+import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.StoreException;
@@ -17,6 +18,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,14 +108,22 @@ final class S3Handler implements Handler<HttpServerRequest> {
     if (operation == S3Operation.PUT_OBJECT) {
       writer.requireCapacity(request, request.getObjectKey());
     }
-    return limits
-        .selectLimiter(request, operation)
-        .admitRequest(
-            () -> {
-              isAdmitted.set(true);
-              requestBody(request.getHttp());
-              return serveRequest(request, operation, signature);
-            });
+    RequestLimiter limiter = limits.selectLimiter(request, operation);
+    Supplier<Future<Long>> work =
+        () -> {
+          isAdmitted.set(true);
+          requestBody(request.getHttp());
+          return serveRequest(request, operation, signature);
+        };
+    return limiter.admitRequest(
+        () -> {
+          if (operation.isWrite()) {
+            request.getHttp().pause();
+          }
+          return operation == S3Operation.PUT_OBJECT && limiter.equals(limits.uploads())
+              ? limits.uploadWindow().admitRequest(request, RequestBody.readSize(request), work)
+              : work.get();
+        });
   }
 
   /** Tells a client that waits for permission to send its body. */
@@ -129,9 +139,6 @@ final class S3Handler implements Handler<HttpServerRequest> {
   }
 
   private Future<Long> serveRequest(S3Request request, S3Operation operation, Signature signature) {
-    if (operation.isWrite()) {
-      request.getHttp().pause();
-    }
     Future<Void> admission = faults.admitRequest(request, operation);
     if (operation == S3Operation.GET_OBJECT || operation == S3Operation.HEAD_OBJECT) {
       return admission.compose(unused -> reader.sendObject(request));

@@ -2,6 +2,7 @@ package dev.stagewrite.store.s3;
 
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.peer.PeerServer;
+import dev.stagewrite.store.peer.TimeSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Deployable;
@@ -31,7 +32,8 @@ public final class S3Server {
   /** Starts the server, and completes once the port is bound. */
   public static Future<S3Server> start(
       Vertx vertx, KeyValueStore store, S3ServerOptions options, PrometheusMeterRegistry registry) {
-    S3Server server = new S3Server(ClientLimits.ofStore(store.getPlacement().groupCount()));
+    S3Server server =
+        new S3Server(ClientLimits.ofStore(store.getPlacement().groupCount(), TimeSource.of(vertx)));
     server.limits.registerGauges(registry);
     int serverNumber = SERVER_COUNT.incrementAndGet();
     FaultInjector faults = new FaultInjector(store);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.peer.SimulatedTime;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.io.IOException;
@@ -54,7 +55,7 @@ class OverloadTest extends ServerFixture {
 
   @Test
   void admitsFewerDownloadsAfterSlowLookup() {
-    ClientLimits limits = ClientLimits.ofStore(1);
+    ClientLimits limits = ClientLimits.ofStore(1, new SimulatedTime());
     RequestLimiter downloads =
         new RequestLimiter("downloads", 32 * Runtime.getRuntime().availableProcessors());
     ClientLimits testedLimits =
@@ -64,7 +65,9 @@ class OverloadTest extends ServerFixture {
             downloads,
             limits.listings(),
             limits.smallRequests(),
-            limits.controlWrites());
+            limits.controlWrites(),
+            limits.uploadWindow(),
+            limits.downloadWindow());
     Promise<Void> completion = Promise.promise();
     testedLimits.recordLookup(Duration.ofMillis(249).toNanos());
     for (int count = 0; count <= 16 * Runtime.getRuntime().availableProcessors(); count++) {
