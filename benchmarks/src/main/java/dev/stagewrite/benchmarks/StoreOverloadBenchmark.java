@@ -50,7 +50,7 @@ public final class StoreOverloadBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    StoreCluster cluster = new StoreCluster(NODE_COUNT, basePort);
+    StoreCluster cluster = new StoreCluster(NODE_COUNT, basePort, node -> "127.0.0.1");
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
     cluster.startNodes(
         Files.createDirectories(directory),
@@ -62,7 +62,7 @@ public final class StoreOverloadBenchmark implements Callable<Integer> {
                 "taskset",
                 "-c",
                 node < REPLICA_COUNT ? replicaCpus : forwarderCpus));
-    HotGroupLoad load = new HotGroupLoad(cluster);
+    HotGroupLoad load = new HotGroupLoad(cluster, HotGroupLoad.Workload.MIXED);
     for (int threadCount : threadCounts) {
       String figures = load.measureLoad(threadCount, Duration.ofSeconds(seconds));
       System.out.println(figures + " secondsUntilReady=" + measureRecovery(cluster));
@@ -70,7 +70,7 @@ public final class StoreOverloadBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private static String measureRecovery(StoreCluster cluster) throws InterruptedException {
+  static String measureRecovery(StoreCluster cluster) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!cluster.getEndpoints().stream().allMatch(StoreOverloadBenchmark::isReady)) {
       if (System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {

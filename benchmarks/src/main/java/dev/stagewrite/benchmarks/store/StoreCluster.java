@@ -37,7 +37,7 @@ public final class StoreCluster implements AutoCloseable {
   private final Kind kind;
   private final int nodeCount;
   private final int basePort;
-  private final String host;
+  private final IntFunction<String> hostOfNode;
 
   /** A store and its node count. */
   public enum Kind {
@@ -57,19 +57,23 @@ public final class StoreCluster implements AutoCloseable {
 
   /** The nodes use the ports from {@code basePort} to {@code basePort + 39}. */
   public StoreCluster(Kind kind, int basePort, String minioHost) {
-    this(kind, kind.nodeCount, basePort, minioHost);
+    this(
+        kind,
+        kind.nodeCount,
+        basePort,
+        node -> kind == Kind.MINIO_CLUSTER ? minioHost : "127.0.0.1");
   }
 
   /** Creates a bundled store whose nodes use 10 ports each. */
-  public StoreCluster(int nodeCount, int basePort) {
-    this(Kind.STAGEWRITE, nodeCount, basePort, "");
+  public StoreCluster(int nodeCount, int basePort, IntFunction<String> hostOfNode) {
+    this(Kind.STAGEWRITE, nodeCount, basePort, hostOfNode);
   }
 
-  private StoreCluster(Kind kind, int nodeCount, int basePort, String minioHost) {
+  private StoreCluster(Kind kind, int nodeCount, int basePort, IntFunction<String> hostOfNode) {
     this.kind = kind;
     this.nodeCount = nodeCount;
     this.basePort = basePort;
-    host = kind == Kind.MINIO_CLUSTER ? minioHost : "127.0.0.1";
+    this.hostOfNode = hostOfNode;
   }
 
   /** Starts the nodes on {@code cpus}, and returns once each accepts writes. */
@@ -140,6 +144,7 @@ public final class StoreCluster implements AutoCloseable {
               Main.class.getName(),
               "store",
               "--directory=" + directory,
+              "--host=" + hostOfNode.apply(node),
               "--port=" + getPort(node, 0),
               "--peers=" + joinAddresses(1),
               "--node-index=" + node);
@@ -156,7 +161,7 @@ public final class StoreCluster implements AutoCloseable {
                       peerPrograms.resolve("minio").toString(),
                       "server",
                       "--address",
-                      host + ":" + getPort(node, 0)),
+                      hostOfNode.apply(node) + ":" + getPort(node, 0)),
                   IntStream.range(0, nodeCount)
                       .mapToObj(
                           peer -> formatEndpoint(peer) + directory.resolveSibling("node-" + peer)))
@@ -187,7 +192,7 @@ public final class StoreCluster implements AutoCloseable {
   }
 
   private String formatEndpoint(int node) {
-    return "http://" + host + ":" + getPort(node, 0);
+    return "http://" + hostOfNode.apply(node) + ":" + getPort(node, 0);
   }
 
   private int getPort(int node, int offset) {
@@ -196,7 +201,7 @@ public final class StoreCluster implements AutoCloseable {
 
   private String joinAddresses(int offset) {
     return IntStream.range(0, nodeCount)
-        .mapToObj(node -> "127.0.0.1:" + getPort(node, offset))
+        .mapToObj(node -> hostOfNode.apply(node) + ":" + getPort(node, offset))
         .collect(Collectors.joining(","));
   }
 
