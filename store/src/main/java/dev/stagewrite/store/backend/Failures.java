@@ -9,6 +9,8 @@ public final class Failures {
   private static final int INVALID_MESSAGE = 400;
   private static final int NOT_FOUND = 404;
   private static final int LOST = 410;
+  private static final int UNREADABLE = 422;
+  private static final String UNREADABLE_CODE = "ObjectUnreadable";
   private static final int TOO_MANY_REQUESTS = 429;
   private static final int NOT_IMPLEMENTED = 501;
   private static final int UNAVAILABLE = 503;
@@ -53,6 +55,18 @@ public final class Failures {
     return new StoreException(LOST, "ObjectLost", message);
   }
 
+  /**
+   * A disk has failed to read the requested bytes, which may be intact. The client should retry.
+   */
+  public static StoreException createUnreadable(String message) {
+    return new StoreException(UNAVAILABLE, UNREADABLE_CODE, message);
+  }
+
+  /** Returns whether a node has tried to read the bytes, and cannot supply them at present. */
+  public static boolean isUnreadable(Throwable failure) {
+    return isLost(failure) || convertFailure(failure).getCode().equals(UNREADABLE_CODE);
+  }
+
   public static boolean isLost(Throwable failure) {
     return convertFailure(failure).getStatus() == LOST;
   }
@@ -77,6 +91,9 @@ public final class Failures {
 
   /** Returns the status that {@link #parseResponse} converts back. */
   public static int getPeerStatus(StoreException failure) {
+    if (failure.getCode().equals(UNREADABLE_CODE)) {
+      return UNREADABLE;
+    }
     return failure.isOverload() ? TOO_MANY_REQUESTS : failure.getStatus();
   }
 
@@ -85,6 +102,7 @@ public final class Failures {
       case DISK_FULL -> createDiskFull(message);
       case TOO_MANY_REQUESTS -> createOverloaded(message);
       case LOST -> createLost(message);
+      case UNREADABLE -> createUnreadable(message);
       case NOT_FOUND -> new StoreException(NOT_IMPLEMENTED, "NotImplemented", message);
       default -> createUnavailable(message);
     };

@@ -41,7 +41,10 @@ final class BodyCollector {
     for (Deletion next = deletions.peek();
         next != null && System.nanoTime() - next.dueAtNanos() >= 0;
         next = deletions.peek()) {
-      files.deleteBody(deletions.remove().body());
+      // A notification can come from a state that has been discarded since.
+      if (!state.isReferenced(deletions.remove().body())) {
+        files.deleteBody(next.body());
+      }
     }
     if (scan == null) {
       if (System.nanoTime() - scannedAtNanos < settings.scanInterval().toNanos()) {

@@ -3,7 +3,7 @@ package dev.stagewrite.store.body;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ByteBuffers;
-import dev.stagewrite.store.disk.DescriptorExhaustion;
+import dev.stagewrite.store.disk.DamagedFileException;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.buffer.Buffer;
@@ -107,13 +107,29 @@ public final class BodyFiles {
     return partialFiles.containsValue(body);
   }
 
+  /**
+   * Returns whether the file is known to have its size. False is no evidence of absence: it only
+   * justifies writing a verified copy.
+   */
   boolean hasFile(BodyId body) {
-    return getPath(body).toFile().length() == BlockChecksums.computeFileSize(body);
+    try {
+      return hasExpectedSize(body);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private boolean hasExpectedSize(BodyId body) throws IOException {
+    try {
+      return Files.size(getPath(body)) == BlockChecksums.computeFileSize(body);
+    } catch (NoSuchFileException e) {
+      return false;
+    }
   }
 
   /** Throws a 410 failure if the file is missing or has a wrong size. */
   long readTrailerChecksum(BodyId body) throws IOException {
-    if (!hasFile(body)) {
+    if (!hasExpectedSize(body)) {
       throw Failures.createLost("the copy of body " + body.toName() + " is missing");
     }
     return BlockChecksums.readTrailerChecksum(body, getPath(body));
@@ -163,27 +179,40 @@ public final class BodyFiles {
     try {
       if (range.body().checksumMask() == 0
           && unmaskedBodies.isForeignFile(range.body(), getPath(range.body()))) {
-        throw markUnreadable(
-            range.body(), new IOException("its digest differs from that of the object"), true);
+        throw new DamagedFileException("its digest differs from that of the object");
       }
       return new RangeReader(getPath(range.body()), range, usesDirectIo);
+    } catch (DamagedFileException | NoSuchFileException e) {
+      throw markUnreadable(range.body(), e, true);
     } catch (IOException e) {
-      throw markUnreadable(range.body(), e, e instanceof NoSuchFileException);
+      // A repair cannot help a process that can open no file at all.
+      throw canOpenDirectory()
+          ? markUnreadable(range.body(), e, false)
+          : Failures.createOverloaded("cannot open body " + range.body().toName() + ": " + e);
+    }
+  }
+
+  private boolean canOpenDirectory() {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      return channel.isOpen();
+    } catch (IOException e) {
+      return false;
     }
   }
 
   ByteBuffer readNext(RangeReader reader, ByteBuffer buffer) {
+    BodyId body = reader.getRemainder().body();
     try {
       return reader.readNext(buffer);
+    } catch (DamagedFileException e) {
+      throw markUnreadable(body, e, true);
     } catch (IOException e) {
-      throw markUnreadable(reader.getRemainder().body(), e, !(e instanceof ClosedChannelException));
+      // Nothing repairs a single copy, so its reader must recompute it instead of waiting.
+      throw markUnreadable(body, e, body.hasSingleCopy() && !(e instanceof ClosedChannelException));
     }
   }
 
   private StoreException markUnreadable(BodyId body, IOException cause, boolean isPermanent) {
-    if (DescriptorExhaustion.isCauseOf(cause)) {
-      return Failures.createOverloaded("cannot open body " + body.toName() + ": " + cause);
-    }
     boolean isMissing = cause instanceof NoSuchFileException;
     if ((body.hasSingleCopy() || unreadableBodies.add(body)) && !isMissing) {
       LOGGER.warn("cannot read {}: {}", getPath(body), cause.getMessage());
@@ -193,7 +222,7 @@ public final class BodyFiles {
             + body.toName()
             + " is "
             + (isMissing ? "missing" : "unreadable: " + cause.getMessage());
-    return isPermanent ? Failures.createLost(message) : Failures.createUnavailable(message);
+    return isPermanent ? Failures.createLost(message) : Failures.createUnreadable(message);
   }
 
   private Path getPath(BodyId body) {

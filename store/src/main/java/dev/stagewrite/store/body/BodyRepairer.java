@@ -233,7 +233,7 @@ final class BodyRepairer {
     context.runOnContext(
         unused ->
             bodies
-                .readSegment(remainder.takeSegment())
+                .readRepairSegment(remainder.takeSegment())
                 .onSuccess(content::complete)
                 .onFailure(content::completeExceptionally));
     return content;

@@ -381,6 +381,15 @@ public final class GroupBodies {
 
   /** Reads a segment from the local copy, or else from a peer. */
   Future<Buffer> readSegment(BodyRange segment) {
+    return readSegment(segment, false);
+  }
+
+  /** Like {@link #readSegment}, but fails with 410 whenever no node can read the segment. */
+  Future<Buffer> readRepairSegment(BodyRange segment) {
+    return readSegment(segment, true);
+  }
+
+  private Future<Buffer> readSegment(BodyRange segment, boolean isRepair) {
     BodyFiles local = isLocal(segment.body()) ? files : null;
     HedgedCaller caller = peerCaller;
     Future<Buffer> localContent =
@@ -414,7 +423,10 @@ public final class GroupBodies {
         failure -> {
           String message = "no intact copy of the value is available: " + failure.getMessage();
           if (!Failures.isLost(failure) || !Failures.isLost(localContent.cause())) {
-            return Future.failedFuture(Failures.combineFailures(message, List.of(failure)));
+            return Future.failedFuture(
+                isRepair && Failures.isUnreadable(failure)
+                    ? Failures.createLost(message)
+                    : Failures.combineFailures(message, List.of(failure)));
           }
           if (!lostSegments.contains(segment)
               && lostSegments.offerFirst(segment)

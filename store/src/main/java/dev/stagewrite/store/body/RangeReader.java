@@ -4,7 +4,7 @@ import static dev.stagewrite.store.body.BlockChecksums.BLOCK_BYTES;
 
 import com.sun.nio.file.ExtendedOpenOption;
 import dev.stagewrite.store.chunk.ChunkPool;
-import java.io.EOFException;
+import dev.stagewrite.store.disk.DamagedFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -65,7 +65,7 @@ final class RangeReader implements AutoCloseable {
         channel, expected, range.body().sizeBytes() + blockIndex * Integer.BYTES, expected.limit());
     int mismatch = expected.mismatch(actual);
     if (mismatch >= 0) {
-      throw new IOException(
+      throw new DamagedFileException(
           "checksum mismatch in block " + (blockIndex + mismatch / Integer.BYTES));
     }
     buffer
@@ -79,7 +79,7 @@ final class RangeReader implements AutoCloseable {
       throws IOException {
     while (buffer.position() < length) {
       if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new EOFException("the file is truncated");
+        throw new DamagedFileException("the file is truncated");
       }
     }
     buffer.position(0).limit(length);

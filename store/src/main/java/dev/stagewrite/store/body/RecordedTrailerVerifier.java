@@ -3,9 +3,11 @@ package dev.stagewrite.store.body;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.stagewrite.store.disk.ChecksummedFile;
+import dev.stagewrite.store.disk.DamagedFileException;
 import dev.stagewrite.store.state.BodyId;
 import dev.stagewrite.store.state.GroupState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -43,7 +45,7 @@ final class RecordedTrailerVerifier implements TrailerVerifier {
     checksumsByName = readChecksums(path);
     verifiedPath = groupDirectory.resolve("verified-bodies");
     try {
-      if (Files.exists(verifiedPath)) {
+      if (!Files.notExists(verifiedPath)) {
         verifiedLines.addAll(Files.readAllLines(verifiedPath, ISO_8859_1));
       }
     } catch (IOException e) {
@@ -79,9 +81,11 @@ final class RecordedTrailerVerifier implements TrailerVerifier {
               .lines()
               .map(line -> line.split(" ", 2))
               .collect(Collectors.toMap(fields -> fields[0], fields -> Long.valueOf(fields[1])));
-    } catch (IOException e) {
+    } catch (DamagedFileException e) {
       LOGGER.warn("the trailer checksums will be recorded again: {}", e.getMessage());
       return Map.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + path + ": " + e, e);
     }
   }
 

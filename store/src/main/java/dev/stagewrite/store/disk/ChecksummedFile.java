@@ -23,7 +23,7 @@ public final class ChecksummedFile {
     String content = new String(Files.readAllBytes(file), UTF_8);
     String text = content.substring(0, Math.max(0, content.lastIndexOf(SEPARATOR)));
     if (!content.equals(appendChecksum(text))) {
-      throw new IOException(file + " is damaged: its content does not match its checksum");
+      throw new DamagedFileException(file + " is damaged: its content does not match its checksum");
     }
     return text;
   }

@@ -3,14 +3,18 @@ package dev.stagewrite.store.disk;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 
 /** File operations that survive power loss once they return. */
 public final class DurableFiles {
@@ -25,18 +29,26 @@ public final class DurableFiles {
 
   /** Calls fsync on a directory and on everything below it. */
   public static void syncTree(Path directory) throws IOException {
+    for (Path path : listTree(directory)) {
+      syncPath(path);
+    }
+  }
+
+  private static List<Path> listTree(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList()) {
-        syncPath(path);
-      }
+      return paths.toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
   public static Path createDirectory(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
+    if (Files.notExists(directory)) {
       Path parent = createDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
       Files.createDirectories(directory);
       syncPath(parent);
+    } else if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {
+      throw new FileAlreadyExistsException(directory.toString());
     }
     return directory;
   }
@@ -49,7 +61,12 @@ public final class DurableFiles {
 
   /** Deletes a directory tree if it exists. */
   public static void deleteTree(Path directory) throws IOException {
-    FileUtils.deleteFully(directory);
+    if (Files.notExists(directory, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    for (Path path : listTree(directory).stream().sorted(Comparator.reverseOrder()).toList()) {
+      Files.delete(path);
+    }
   }
 
   public static List<Path> listDirectory(Path directory) throws IOException {

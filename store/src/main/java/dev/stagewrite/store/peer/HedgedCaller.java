@@ -112,12 +112,16 @@ public final class HedgedCaller {
 
     private void failCall() {
       String message = describeFailures(nodes, failures);
-      boolean isLost =
-          failures.size() == nodes.size() && failures.values().stream().allMatch(Failures::isLost);
-      result.tryFail(
-          isLost
-              ? Failures.createLost(message)
-              : Failures.combineFailures(message, failures.values()));
+      boolean isUnreadable =
+          failures.size() == nodes.size()
+              && failures.values().stream().allMatch(Failures::isUnreadable);
+      if (!isUnreadable) {
+        result.tryFail(Failures.combineFailures(message, failures.values()));
+      } else if (failures.values().stream().allMatch(Failures::isLost)) {
+        result.tryFail(Failures.createLost(message));
+      } else {
+        result.tryFail(Failures.createUnreadable(message));
+      }
     }
   }
 

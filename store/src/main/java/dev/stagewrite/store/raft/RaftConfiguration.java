@@ -37,11 +37,8 @@ final class RaftConfiguration {
     Log.setLogMetadataEnabled(properties, false);
     // Requests from the leader are processed one at a time.
     Log.setAppendEntriesComposeEnabled(properties, false);
-    // A torn or corrupt tail is truncated; the recovery gate treats that like any rollback. A
-    // single node has no other copy, so it refuses to start instead.
-    Log.setCorruptionPolicy(
-        properties,
-        singleNode ? Log.CorruptionPolicy.EXCEPTION : Log.CorruptionPolicy.WARN_AND_RETURN);
+    // The other policy takes any failed read for the end of the log, and truncates it there.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.snapshotIntervalBytes() / 8));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentCacheNumMax(properties, 2);

@@ -3,6 +3,7 @@ package dev.stagewrite.store.raft;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
+import dev.stagewrite.store.disk.DamagedFileException;
 import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.PeerOperation;
@@ -46,9 +47,12 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a replica, from opening its log until it is closed or its storage fails. */
 public final class RaftMember implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 3000;
   // Writes wait during a transfer.
   private static final long TRANSFER_TIMEOUT_MILLIS = 700;
@@ -65,8 +69,16 @@ public final class RaftMember implements AutoCloseable {
   private final SegmentDirectorySync segmentSync;
   private final ElectionTimer timer = new ElectionTimer();
   private final MessageReceiver receiver;
-  private final @Nullable AppliedIndexFile appliedIndexFile;
+  private final boolean isSingleNode;
+  private final AppliedIndexFile appliedIndexFile;
+  private final LogBackup backup;
+  private final EmptiedMark emptiedMark;
+
+  /** The index of the last entry that the log or the snapshot had before Ratis opened them. */
+  private final long storedIndex;
+
   private volatile boolean leaderUnreachable;
+  private @Nullable Thread cacheEviction;
 
   RaftMember(
       ReplicaEnvironment environment, int groupIndex, Path directory, BodyListener bodyListener)
@@ -81,6 +93,9 @@ public final class RaftMember implements AutoCloseable {
         logDirectory
             .resolve(groupId.getUuid().toString())
             .resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
+    backup = new LogBackup(directory, currentDirectory);
+    backup.restoreLog();
+    DurableFiles.createDirectory(currentDirectory);
     segmentSync = new SegmentDirectorySync(currentDirectory);
     stateMachine = new GroupStateMachine(directory, bodyListener, segmentSync);
     Parameters parameters = new Parameters();
@@ -92,57 +107,79 @@ public final class RaftMember implements AutoCloseable {
         topology.getMembers(groupIndex).stream()
             .map(member -> RaftPeer.newBuilder().setId(RaftTransport.toPeerId(member)).build())
             .toList();
-    if (peers.size() == 1) {
-      TornLogTail.recoverSegments(currentDirectory);
+    isSingleNode = peers.size() == 1;
+    appliedIndexFile = new AppliedIndexFile(directory);
+    try {
+      long snapshotIndex = stateMachine.getStateMachineStorage().recoverLatestIndex();
+      storedIndex = TornLogTail.recoverSegments(currentDirectory, snapshotIndex, appliedIndexFile);
+      emptiedMark = new EmptiedMark(directory, storedIndex < 0);
+      prepareLog(currentDirectory);
+      DurableFiles.syncPath(dataDirectory.getGroupDirectory(groupIndex));
+      server =
+          RaftServer.newBuilder()
+              .setServerId(RaftTransport.toPeerId(topology.nodeIndex()))
+              .setGroup(RaftGroup.valueOf(groupId, peers))
+              .setOption(RaftStorage.StartupOption.RECOVER)
+              .setStateMachine(stateMachine)
+              .setParameters(parameters)
+              .setProperties(
+                  RaftConfiguration.createProperties(
+                      logDirectory, environment.settings(), isSingleNode))
+              .build();
+      division = server.getDivision(groupId);
+    } catch (IOException | RuntimeException e) {
+      appliedIndexFile.close();
+      throw e;
     }
-    VoteFile.resetIfUnreadable(currentDirectory);
-    // Ratis stores the membership without a checksum, and prefers it to the fixed one given below.
-    Files.deleteIfExists(currentDirectory.resolve("raft-meta.conf"));
-    // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
-    UnsyncedSegments.rewriteSegments(currentDirectory);
-    DurableFiles.syncTree(logDirectory);
-    server =
-        RaftServer.newBuilder()
-            .setServerId(RaftTransport.toPeerId(topology.nodeIndex()))
-            .setGroup(RaftGroup.valueOf(groupId, peers))
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .setStateMachine(stateMachine)
-            .setParameters(parameters)
-            .setProperties(
-                RaftConfiguration.createProperties(
-                    logDirectory, environment.settings(), peers.size() == 1))
-            .build();
-    division = server.getDivision(groupId);
     receiver = new MessageReceiver(division, stateMachine, gate, timer);
-    appliedIndexFile = peers.size() == 1 ? new AppliedIndexFile(directory) : null;
-    if (appliedIndexFile != null) {
+    if (isSingleNode) {
       stateMachine.setApplyListener(appliedIndexFile::recordIndex);
     }
   }
 
+  private void prepareLog(Path currentDirectory) throws IOException {
+    VoteFile.resetIfUnreadable(currentDirectory);
+    // Ratis stores the membership without a checksum, and prefers it to the fixed one.
+    Files.deleteIfExists(currentDirectory.resolve("raft-meta.conf"));
+    Files.deleteIfExists(currentDirectory.resolve("raft-meta.bootstrap"));
+    // Ratis takes every entry that it loads for durable, but a killed process may not have synced.
+    UnsyncedSegments.rewriteSegments(currentDirectory);
+    DurableFiles.syncTree(logDirectory);
+    backup.createBackup();
+  }
+
   /** Loads the snapshot and the log, and throws unless together they hold every entry. */
   void startServer() throws IOException {
-    server.start();
-    DurableFiles.syncPath(division.getRaftStorage().getStorageDir().getRoot().toPath());
-    DurableFiles.syncPath(logDirectory);
-    long logStartIndex = division.getRaftLog().getStartIndex();
+    try {
+      server.start();
+    } catch (IOException | RuntimeException e) {
+      RatisInternals.stopCacheEviction(division);
+      throw e;
+    }
+    cacheEviction = RatisInternals.detachCacheEviction(division);
     long snapshotIndex = division.getRaftLog().getSnapshotIndex();
     TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
-    if (lastEntry != null
-        && (logStartIndex > snapshotIndex + 1 || lastEntry.getIndex() < snapshotIndex)) {
+    long loadedIndex = Math.max(snapshotIndex, lastEntry == null ? -1 : lastEntry.getIndex());
+    // An entry that Ratis has appended since, as the leader of a single node, must not count.
+    if (loadedIndex < storedIndex || (isSingleNode && !division.getInfo().isFollower())) {
       throw new IOException(
-          "the log has the indexes %d to %d, but the snapshot ends at index %d"
-              .formatted(logStartIndex, lastEntry.getIndex(), snapshotIndex));
+          "Ratis has loaded the log up to index %d as %s; expected index %d"
+              .formatted(loadedIndex, division.getInfo().getCurrentRole(), storedIndex));
+    }
+    DurableFiles.syncPath(division.getRaftStorage().getStorageDir().getRoot().toPath());
+    DurableFiles.syncPath(logDirectory);
+    backup.deleteBackup();
+    if (lastEntry != null && lastEntry.getIndex() < snapshotIndex) {
+      throw new DamagedFileException(
+          "the log ends at index %d, but the snapshot ends at index %d"
+              .formatted(lastEntry.getIndex(), snapshotIndex));
     }
     SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
     TermIndex coveredEntry = division.getRaftLog().getTermIndex(snapshotIndex);
     if (snapshot != null && coveredEntry != null && !coveredEntry.equals(snapshot.getTermIndex())) {
-      throw new IOException(
+      throw new DamagedFileException(
           "the log has the entry %s, but the snapshot ends at %s"
               .formatted(coveredEntry, snapshot.getTermIndex()));
-    }
-    if (appliedIndexFile != null) {
-      appliedIndexFile.requireComplete(lastEntry == null ? snapshotIndex : lastEntry.getIndex());
     }
   }
 
@@ -236,7 +273,7 @@ public final class RaftMember implements AutoCloseable {
    * single node has no peer to catch up with, and passes its gate before it has replayed its log.
    */
   public boolean hasRecoveredState() {
-    return isCaughtUp() && (appliedIndexFile == null || division.getInfo().isLeaderReady());
+    return isCaughtUp() && (!isSingleNode || isLeaderReady());
   }
 
   /** Returns the encoded status. May block. */
@@ -262,6 +299,43 @@ public final class RaftMember implements AutoCloseable {
         division.getInfo().getLeaderId() != null,
         getLeaderSilenceMillis(),
         dataDirectory.hasSpace());
+  }
+
+  /** Returns the encoded {@link RecoveryStatus}. May block. */
+  public byte[] encodeRecoveryStatus() {
+    // Read first, so that the log is at least as recent as the flags claim.
+    boolean isEmptied = emptiedMark.isSet();
+    boolean isCaughtUp = gate.isCaughtUp();
+    ReplicaStatus status = getStatus();
+    TermIndex applied = getLastApplied();
+    return Codec.encodeBytes(
+        new RecoveryStatus(
+            isEmptied,
+            isCaughtUp,
+            status.lastEntryTerm(),
+            status.lastEntryIndex(),
+            applied.getTerm(),
+            applied.getIndex()));
+  }
+
+  /** Passes the applied entry to the gate, and removes the emptied mark once that is sufficient. */
+  void recordApplied() throws IOException {
+    TermIndex applied = getLastApplied();
+    if (gate.isSufficient(applied)) {
+      emptiedMark.clearMark();
+    }
+    gate.recordApplied(applied);
+  }
+
+  /** Lets the next open tell a torn append from the loss of entries that are applied by now. */
+  void saveAppliedIndex() {
+    try {
+      if (!isSingleNode) {
+        appliedIndexFile.writeIndex(getLastApplied().getIndex());
+      }
+    } catch (IOException e) {
+      LOGGER.debug("group={} cannot save its applied index: {}", groupIndex, e.toString());
+    }
   }
 
   private long getLeaderSilenceMillis() {
@@ -414,11 +488,16 @@ public final class RaftMember implements AutoCloseable {
 
   /** Reads the snapshot and the database. Damage fails the replica, which is then replaced. */
   public void scrubStorage() throws IOException {
+    verifySnapshot();
+    getState().database().verifyChecksums();
+  }
+
+  /** Reads every block of the snapshot, from which a database that was just opened is copied. */
+  void verifySnapshot() throws IOException {
     SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
     if (snapshot != null) {
       stateMachine.verifySnapshot(snapshot);
     }
-    getState().database().verifyChecksums();
   }
 
   /** Throws if the log or the database has failed. */
@@ -432,6 +511,10 @@ public final class RaftMember implements AutoCloseable {
 
   boolean isLeader() {
     return division.getInfo().isLeader();
+  }
+
+  boolean isLeaderReady() {
+    return division.getInfo().isLeaderReady();
   }
 
   boolean isCandidate() {
@@ -448,13 +531,16 @@ public final class RaftMember implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    receiver.close();
-    RatisInternals.closeDivision(division);
-    server.close();
-    stateMachine.close();
-    segmentSync.close();
-    if (appliedIndexFile != null) {
-      appliedIndexFile.close();
+    try (appliedIndexFile;
+        segmentSync;
+        stateMachine;
+        server) {
+      receiver.close();
+      RatisInternals.closeDivision(division);
+    } finally {
+      if (cacheEviction != null) {
+        cacheEviction.interrupt();
+      }
     }
   }
 }

@@ -1,14 +1,16 @@
 package dev.stagewrite.store.raft;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
 
-/** The two operations for which Ratis has no public method. See journal/ratis-contract-check.md. */
+/** The operations for which Ratis has no public method. See journal/ratis-contract-check.md. */
 final class RatisInternals {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int POLLS_PER_STOP = 100;
@@ -47,6 +49,35 @@ final class RatisInternals {
         stopUpdater(division);
       }
     }
+  }
+
+  /**
+   * Ends the thread that Ratis leaves behind, with a buffer of 8 MiB, if it cannot open its log.
+   */
+  static void stopCacheEviction(RaftServer.Division division) {
+    String prefix = division.getMemberId() + "-cacheEviction";
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith(prefix))
+        .forEach(Thread::interrupt);
+  }
+
+  /**
+   * Makes the caller responsible for interrupting the returned thread. Ratis would join it while it
+   * holds the log's lock, for which that thread waits after each log roll, and so deadlock.
+   */
+  static Thread detachCacheEviction(RaftServer.Division division) throws IOException {
+    try {
+      Object eviction = readField(division.getRaftLog(), "cacheEviction");
+      return (Thread) ((AtomicReference<?>) readField(eviction, "daemon")).getAndSet(null);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("cannot find the cache eviction of " + division.getMemberId(), e);
+    }
+  }
+
+  private static Object readField(Object target, String name) throws ReflectiveOperationException {
+    Field field = target.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(target);
   }
 
   /** Purges the log up to {@code index}. The public method keeps the configured entry count. */

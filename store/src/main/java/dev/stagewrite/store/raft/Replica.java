@@ -3,7 +3,7 @@ package dev.stagewrite.store.raft;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
-import dev.stagewrite.store.disk.DescriptorExhaustion;
+import dev.stagewrite.store.disk.DamagedFileException;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.state.BodyListener;
@@ -11,25 +11,29 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's replica of one group running: recovers it, compacts its log, reopens it after a
- * storage failure and replaces it if it is corrupt.
+ * storage failure and replaces it if the {@link ReplacementRule} allows that.
  */
 public final class Replica implements AutoCloseable {
   static final String RECOVERING = "RECOVERING";
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long REOPEN_DELAY_MILLIS = 1000;
-  private static final long MAXIMUM_REOPEN_DELAY_MILLIS = 3_600_000;
+  private static final long MAXIMUM_REOPEN_DELAY_MILLIS = 5000;
+  private static final long DAMAGED_REOPEN_DELAY_MILLIS = 60_000;
   private static final long REOPEN_FREE_BYTES = 16 << 20;
+  private static final int POLLS_PER_SAVE = toPollCount(1000);
   private static final int POLLS_PER_REPORT = toPollCount(10_000);
 
   private final ReplicaEnvironment environment;
@@ -45,6 +49,8 @@ public final class Replica implements AutoCloseable {
   private volatile @Nullable RaftMember member;
   private volatile String unreachableMembers = "{}";
   private volatile String closedReason = "it is starting";
+  private volatile String replacementProblem = "";
+  private ReplacementRule replacementRule = new ReplacementRule();
 
   public Replica(ReplicaEnvironment environment, int groupIndex, BodyListener bodyListener) {
     this.environment = environment;
@@ -93,7 +99,7 @@ public final class Replica implements AutoCloseable {
   public Optional<String> findProblem() {
     RaftMember current = member;
     if (current == null) {
-      return Optional.of("the replica is not open: " + closedReason);
+      return Optional.of("the replica is not open: " + closedReason + replacementProblem);
     }
     return current.isCaughtUp()
         ? lagMonitor.findProblem()
@@ -107,30 +113,23 @@ public final class Replica implements AutoCloseable {
   }
 
   private void runUntilClosed() {
-    int failedOpenCount = 0;
     boolean failedBefore = false;
     do {
-      boolean hadSpace = environment.directory().hasSpace();
-      boolean mayBeCorrupt = runMember(failedBefore);
-      // A replica that fails to open on a full disk may be intact.
-      failedOpenCount =
-          mayBeCorrupt && hadSpace && environment.directory().hasSpace() ? failedOpenCount + 1 : 0;
+      runMember(failedBefore);
       failedBefore = true;
-    } while (waitUntilReopen(failedOpenCount));
+    } while (waitUntilReopen());
   }
 
-  /**
-   * Runs a member until it fails or this replica is closed. Returns whether it failed to open for
-   * another reason than a lack of descriptors.
-   */
-  private boolean runMember(boolean verifiesChecksums) {
+  /** Runs a member until it fails or this replica is closed. */
+  private void runMember(boolean verifiesChecksums) {
     boolean opened = false;
     try (RaftMember current = new RaftMember(environment, groupIndex, directory, bodyListener)) {
       current.startServer();
       if (verifiesChecksums) {
-        current.getState().database().verifyChecksums();
+        current.verifySnapshot();
       }
       opened = true;
+      resetReplacement();
       member = current;
       try {
         StatusPoller poller = new StatusPoller(environment, groupIndex);
@@ -143,32 +142,48 @@ public final class Replica implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       closedReason = String.valueOf(e.getMessage());
       LOGGER.error("group={} the replica in {} failed: {}", groupIndex, directory, e.toString());
-      return !opened && !DescriptorExhaustion.isCauseOf(e) && hasFreeDescriptors();
+      List<Throwable> causes =
+          Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause).toList();
+      for (Throwable cause : causes) {
+        // Ratis wraps an error of its own threads, such as a lack of direct memory.
+        if (cause instanceof VirtualMachineError error) {
+          throw error;
+        }
+      }
+      if (!opened) {
+        replacementRule.recordFailure(
+            causes.stream().anyMatch(DamagedFileException.class::isInstance));
+      }
     }
-    return false;
   }
 
-  private boolean hasFreeDescriptors() {
-    return DescriptorExhaustion.hasFreeDescriptors(environment.directory().getRoot());
+  private void resetReplacement() {
+    replacementRule = new ReplacementRule();
+    replacementProblem = "";
   }
 
   /**
-   * Waits for free space, descriptors and a delay, and replaces a replica that has failed to open
-   * twice. The delay grows, because Ratis leaks a thread and 8 MiB whenever it cannot open its log.
-   * Returns false once this replica is closed.
+   * Waits for free space and a delay, and meanwhile replaces the replica if it may. Returns false
+   * once this replica is closed.
    */
-  private boolean waitUntilReopen(int failedOpenCount) {
+  private boolean waitUntilReopen() {
     long delayMillis =
-        (long)
-            Math.min(
+        replacementRule.isDamaged()
+            ? DAMAGED_REOPEN_DELAY_MILLIS
+            : Math.min(
                 MAXIMUM_REOPEN_DELAY_MILLIS,
-                REOPEN_DELAY_MILLIS * Math.pow(2, failedOpenCount - 1));
+                REOPEN_DELAY_MILLIS * Math.max(1, replacementRule.getFailureCount()));
     for (;
-        delayMillis > 0
-            || !environment.directory().hasFreeBytes(REOPEN_FREE_BYTES)
-            || !hasFreeDescriptors();
+        delayMillis > 0 || !environment.directory().hasFreeBytes(REOPEN_FREE_BYTES);
         delayMillis -= REOPEN_DELAY_MILLIS) {
-      if (failedOpenCount >= 2 && replaceCorruptReplica()) {
+      if (!environment.directory().hasSpace() && !replacementRule.isDamaged()) {
+        // A full disk explains the errors, and has no space for a copy.
+        resetReplacement();
+      }
+      if (replacementRule.isReplacementDue()
+          && !otherMembers.isEmpty()
+          && replaceCorruptReplica()) {
+        resetReplacement();
         return waitWhileOpen(REOPEN_DELAY_MILLIS);
       }
       if (!waitWhileOpen(REOPEN_DELAY_MILLIS)) {
@@ -197,7 +212,7 @@ public final class Replica implements AutoCloseable {
         gate.markFenced();
       }
       lagMonitor.recordProgress(current.getLastApplied().getIndex(), statuses.values());
-      gate.recordApplied(current.getLastApplied());
+      current.recordApplied();
       if (gate.isCaughtUp() && own.leaderKnown()) {
         LOGGER.info(
             "group={} caught up at index {}", groupIndex, current.getLastApplied().getIndex());
@@ -227,8 +242,11 @@ public final class Replica implements AutoCloseable {
             environment.directory(),
             otherMembers.size(),
             environment.settings().retainedEntryCount());
-    while (waitWhileOpen(POLL_INTERVAL_MILLIS)) {
+    for (long pollCount = 0; waitWhileOpen(POLL_INTERVAL_MILLIS); pollCount++) {
       current.checkStorage();
+      if (pollCount % POLLS_PER_SAVE == 0) {
+        current.saveAppliedIndex();
+      }
       ReplicaStatus own = current.getStatus();
       Map<Integer, ReplicaStatus> statuses =
           poller.pollStatuses(own.leaderSilenceMillis() >= ElectionTrigger.ELECTION_TIMEOUT_MILLIS);
@@ -260,15 +278,15 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * Sets the replica aside, so that it restarts empty, if its disk has space and every other member
-   * has a readable log. Returns whether it did.
+   * Sets the replica aside, so that it restarts empty, if its disk has space and the {@link
+   * ReplacementRule} allows it. Returns whether it did.
    */
   private boolean replaceCorruptReplica() {
+    String problem;
     try {
       environment.directory().requireSpace(0);
-      StatusPoller poller = new StatusPoller(environment, groupIndex);
-      if (!otherMembers.isEmpty()
-          && poller.readStatuses().stream().allMatch(status -> status.lastEntryTerm() > 0)) {
+      if (replacementRule.allowsReplacement(
+          new StatusPoller(environment, groupIndex).readRecoveryStatuses())) {
         Path target = directory.resolveSibling("corrupt-replica");
         DurableFiles.deleteTree(target);
         DurableFiles.movePath(directory, target);
@@ -278,10 +296,14 @@ public final class Replica implements AutoCloseable {
             target);
         return true;
       }
+      problem = "the other members are not known to hold its entries";
     } catch (IOException | RuntimeException e) {
-      LOGGER.error(
-          "group={} cannot replace the unreadable replica yet: {}", groupIndex, e.getMessage());
+      problem = String.valueOf(e.getMessage());
     }
+    if (!replacementProblem.endsWith(problem)) {
+      LOGGER.error("group={} cannot replace the unreadable replica yet: {}", groupIndex, problem);
+    }
+    replacementProblem = "; it cannot be replaced yet: " + problem;
     return false;
   }
 

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.raft;
 
 import dev.stagewrite.store.disk.ChecksummedFile;
+import dev.stagewrite.store.disk.DamagedFileException;
 import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.Database;
 import java.io.IOException;
@@ -55,7 +56,7 @@ final class SnapshotChecksums {
     Map<String, String> digests = readDigests(snapshot);
     Set<String> names = listDataFiles(snapshot);
     if (!names.equals(digests.keySet())) {
-      throw new IOException(
+      throw new DamagedFileException(
           "the snapshot in %s has the files %s; expected %s"
               .formatted(snapshot, names, digests.keySet()));
     }
@@ -63,7 +64,8 @@ final class SnapshotChecksums {
       Path file = snapshot.resolve(expected.getKey());
       String actual = computeDigest(file);
       if (!actual.equals(expected.getValue())) {
-        throw new IOException(file + " has " + actual + "; expected " + expected.getValue());
+        throw new DamagedFileException(
+            file + " has " + actual + "; expected " + expected.getValue());
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.state.Database;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -41,6 +42,22 @@ final class SnapshotStorage implements StateMachineStorage {
   public void init(RaftStorage storage) throws IOException {
     DurableFiles.syncPath(DurableFiles.createDirectory(directory));
     deleteTransfers();
+  }
+
+  /**
+   * Returns the index of the newest snapshot on disk, or -1. Ratis removes the old snapshots before
+   * it renames a received one, so this first completes an installation that ended between the two.
+   */
+  long recoverLatestIndex() throws IOException {
+    if (Files.notExists(directory) && !Files.notExists(transferDirectory)) {
+      for (Path transfer : DurableFiles.listDirectory(transferDirectory)) {
+        DurableFiles.movePath(transfer, directory);
+      }
+    }
+    DurableFiles.createDirectory(directory);
+    loadLatestSnapshot();
+    SnapshotInfo snapshot = latest;
+    return snapshot == null ? -1 : snapshot.getIndex();
   }
 
   @Override

@@ -61,9 +61,15 @@ final class StatusPoller {
         .collect(Collectors.toMap(Map.Entry::getKey, response -> response.getValue().status()));
   }
 
-  /** Waits for every member's status, and throws if one fails. */
-  List<ReplicaStatus> readStatuses() {
-    return otherMembers.stream().map(this::requestStatus).map(CompletableFuture::join).toList();
+  /** Waits for the recovery status of every other member, and throws if one fails. */
+  List<RecoveryStatus> readRecoveryStatuses() {
+    return otherMembers.stream()
+        .map(
+            member ->
+                environment.sendRequest(
+                    member, PeerOperation.GET_RECOVERY_STATUS, groupIndex, new byte[0]))
+        .map(content -> Codec.decodeBytes(content.join(), RecoveryStatus.class))
+        .toList();
   }
 
   Map<Integer, String> getFailures() {

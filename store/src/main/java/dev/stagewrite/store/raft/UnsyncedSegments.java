@@ -29,9 +29,6 @@ final class UnsyncedSegments {
 
   /** Replaces the newest segments in {@code directory} with synced copies. */
   static void rewriteSegments(Path directory) throws IOException {
-    if (Files.notExists(directory)) {
-      return;
-    }
     NavigableMap<Long, Path> segments = new TreeMap<>(Comparator.reverseOrder());
     for (Path path : DurableFiles.listDirectory(directory)) {
       Matcher name = SEGMENT_NAME.matcher(String.valueOf(path.getFileName()));

@@ -23,9 +23,7 @@ final class VoteFile {
    */
   static void resetIfUnreadable(Path directory) throws IOException {
     Path path = directory.resolve("raft-meta");
-    if (Files.exists(directory)
-        && (Files.notExists(path)
-            || !CONTENT.matcher(Files.readString(path, ISO_8859_1)).matches())) {
+    if (Files.notExists(path) || !CONTENT.matcher(Files.readString(path, ISO_8859_1)).matches()) {
       Files.writeString(path, "term=0\nvotedFor=\n");
     }
   }

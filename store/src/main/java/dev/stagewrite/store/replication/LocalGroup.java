@@ -132,6 +132,10 @@ final class LocalGroup implements AutoCloseable {
               Buffer.buffer(Long.BYTES).appendLong(replica.requireMember().requireFenced()));
       case GET_STATUS ->
           context.executeBlocking(replica.requireMember()::encodeStatus, false).map(Buffer::buffer);
+      case GET_RECOVERY_STATUS ->
+          context
+              .executeBlocking(replica.requireMember()::encodeRecoveryStatus, false)
+              .map(Buffer::buffer);
       case REQUEST_LEADERSHIP ->
           context.executeBlocking(
               () -> {

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.state;
 
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.disk.DamagedFileException;
 import dev.stagewrite.store.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 
 /**
  * A RocksDB instance that may be closed while other threads use it. It is a disposable copy: every
@@ -71,7 +73,8 @@ public final class Database implements AutoCloseable {
     this.failureHandler = failureHandler;
     try {
       DurableFiles.deleteTree(directory);
-      Files.createDirectories(directory);
+      // Fails if the directory remains: the log must never be replayed on a later state.
+      Files.createDirectory(directory);
       for (Path file :
           checkpoint == null ? List.<Path>of() : DurableFiles.listDirectory(checkpoint)) {
         Path copy = directory.resolve(file.getFileName());
@@ -164,7 +167,7 @@ public final class Database implements AutoCloseable {
               .filter(name -> name.toString().endsWith(".sst"))
               .collect(Collectors.toSet());
       if (!actual.equals(expected)) {
-        throw new IOException(
+        throw new DamagedFileException(
             "the checkpoint in %s has the table files %s, but its MANIFEST names %s"
                 .formatted(directory, actual, expected));
       }
@@ -172,7 +175,10 @@ public final class Database implements AutoCloseable {
         checkpoint.verifyChecksum();
       }
     } catch (RocksDBException e) {
-      throw new IOException("the checkpoint in " + directory + " is damaged: " + e, e);
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+        throw new DamagedFileException("the checkpoint in " + directory + " is damaged: " + e);
+      }
+      throw new IOException("cannot read the checkpoint in " + directory + ": " + e, e);
     }
   }
 

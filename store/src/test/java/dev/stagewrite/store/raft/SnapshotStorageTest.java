@@ -24,6 +24,14 @@ class SnapshotStorageTest {
   }
 
   @Test
+  void completesInstallationThatEndedBetweenItsRenames() throws IOException {
+    Files.createDirectories(directory.resolve("transfers/request/2_20"));
+    assertThat(new SnapshotStorage(directory).recoverLatestIndex()).isEqualTo(20);
+    Files.createDirectories(directory.resolve("transfers/unfinished/2_30"));
+    assertThat(new SnapshotStorage(directory).recoverLatestIndex()).isEqualTo(20);
+  }
+
+  @Test
   void keepsSnapshotThatArrivedAfterTheLatestLocalOne() throws IOException {
     SnapshotStorage storage = new SnapshotStorage(directory);
     Path snapshots = storage.getSnapshotDir().toPath();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.disk.DamagedFileException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -59,7 +60,7 @@ class TornLogTailTest {
         byte[] content = Arrays.copyOf(intact, intact.length + PADDING_BYTES);
         content[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
         Files.write(segment, content);
-        assertThatThrownBy(() -> TornLogTail.recoverSegments(directory), "%s bit=%d", name, bit)
+        assertThatThrownBy(() -> recoverSegments(-1, -1), "%s bit=%d", name, bit)
             .hasMessageContaining(segment + " is corrupt");
         assertThat(segment).hasBinaryContent(content);
       }
@@ -73,7 +74,7 @@ class TornLogTailTest {
     for (int length = lastEntryOffset + 1; length < intact.length; length++) {
       for (int paddingBytes : new int[] {0, intact.length - length}) {
         Files.write(segment, Arrays.copyOf(Arrays.copyOf(intact, length), length + paddingBytes));
-        TornLogTail.recoverSegments(directory);
+        recoverSegments(-1, -1);
         assertThat(segment)
             .as("length=%d", length)
             .hasBinaryContent(
@@ -82,10 +83,69 @@ class TornLogTailTest {
     }
   }
 
+  private long recoverSegments(long snapshotIndex, long appliedIndex) throws IOException {
+    Files.deleteIfExists(directory.resolve("applied-index"));
+    try (AppliedIndexFile file = new AppliedIndexFile(directory)) {
+      file.writeIndex(appliedIndex);
+      return TornLogTail.recoverSegments(directory, snapshotIndex, file);
+    }
+  }
+
+  private Path writeSegment(String name, long startIndex, long endIndex) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write("RaftLog1".getBytes(US_ASCII));
+    for (long index = startIndex; index <= endIndex; index++) {
+      output.write(encodeEntry(index, "x".repeat(2000).getBytes(US_ASCII)));
+    }
+    return Files.write(directory.resolve(name), output.toByteArray());
+  }
+
+  @Test
+  void removesAppendWithUnwrittenSectorOnlyIfItWasNotApplied() throws IOException {
+    Path segment = writeSegment("log_inprogress_0", 0, 3);
+    byte[] content = Files.readAllBytes(segment);
+    // Entry 2 has this sector.
+    Arrays.fill(content, 9 * 512, 10 * 512, (byte) 0);
+    Files.write(segment, content);
+    assertThatThrownBy(() -> recoverSegments(-1, 2)).isInstanceOf(DamagedFileException.class);
+    assertThat(segment).hasBinaryContent(content);
+    assertThat(recoverSegments(-1, 1)).isEqualTo(1);
+    assertThat(segment).hasSameBinaryContentAs(writeSegment("expected", 0, 1));
+  }
+
+  @Test
+  void removesSegmentsBeforeGapOnlyIfSnapshotCoversIt() throws IOException {
+    Path unpurged = writeSegment("log_0-1", 0, 1);
+    writeSegment("log_inprogress_5", 5, 6);
+    assertThatThrownBy(() -> recoverSegments(3, -1)).isInstanceOf(DamagedFileException.class);
+    assertThat(unpurged).exists();
+    assertThat(recoverSegments(4, -1)).isEqualTo(6);
+    assertThat(unpurged).doesNotExist();
+  }
+
+  @Test
+  void refusesSegmentWithEntriesOfAnother() throws IOException {
+    writeSegment("log_0-1", 2, 3);
+    assertThatThrownBy(() -> recoverSegments(-1, -1)).isInstanceOf(DamagedFileException.class);
+  }
+
+  @Test
+  void restoresBackupUnlessLogHasGrown(@TempDir Path replicaDirectory) throws IOException {
+    LogBackup backup = new LogBackup(replicaDirectory, directory);
+    Path segment = writeSegment("log_inprogress_0", 0, 3);
+    for (int lastIndex = 2; lastIndex <= 4; lastIndex++) {
+      backup.createBackup();
+      Files.delete(segment);
+      writeSegment("log_inprogress_0", 0, lastIndex);
+      backup.restoreLog();
+      assertThat(recoverSegments(-1, -1)).isEqualTo(Math.max(3, lastIndex));
+    }
+  }
+
   @Test
   void refusesTruncatedClosedSegment() throws IOException {
     Files.write(directory.resolve("log_0-1"), Arrays.copyOf(intact, lastEntryOffset));
-    assertThatThrownBy(() -> TornLogTail.recoverSegments(directory))
+    assertThatThrownBy(() -> recoverSegments(-1, -1))
         .hasMessageContaining("is corrupt at byte " + lastEntryOffset);
   }
 }
