@@ -202,6 +202,29 @@ class AssignmentTest extends StatementTestBase {
         .isEqualTo("[[1, 2026, 2027], [2, null, null]]");
   }
 
+  @Test
+  void columnThatWasDeclaredJsonGetsOnlyJson() throws IOException {
+    writeFeed("jsonl", "{\"id\": 1, \"body\": \"2027-01-13\", \"extra\": {\"tags\": [[1.50]]}}");
+    run(
+        """
+        CREATE TABLE ns.t (id INTEGER, payload JSON);
+        ALTER TABLE ns.t RENAME payload TO body;
+        ALTER TABLE ns.t ADD extra STRUCT(tags JSON[]);
+        INSERT INTO ns.t BY NAME FROM feed;
+        INSERT INTO ns.t VALUES (2, {'note': 'on time'}, NULL), (3, NULL, NULL);
+        UPDATE ns.t SET body = ['a'] WHERE id = 3""");
+
+    assertThat(run("SELECT body, extra.tags[1] FROM ns.t ORDER BY id"))
+        .isEqualTo("[[\"2027-01-13\", [1.50]], [{\"note\":\"on time\"}, null], [[\"a\"], null]]");
+    writeFeed("csv", "id,body\n4,on time\n");
+    assertThatThrownBy(() -> run("INSERT INTO ns.t BY NAME FROM feed"))
+        .hasMessageContaining("'body' has the value on time,");
+    assertThat(
+            run(
+                "CREATE OR REPLACE TABLE ns.t (id INTEGER, body VARCHAR); INSERT INTO ns.t BY NAME FROM feed; FROM ns.t"))
+        .isEqualTo("[[4, on time]]");
+  }
+
   private void writeFeed(String extension, String text) throws IOException {
     Path path = Files.createTempFile(directory, "feed", "." + extension);
     inputs = Map.of("feed", List.of(Location.of(Files.writeString(path, text))));

@@ -28,6 +28,9 @@ public final class TableProperties {
   /** Whether a cluster expires, compacts and cleans the table. */
   public static final String MAINTENANCE = "stagewrite.maintenance";
 
+  /** With the name of a string column or field, whether statements assign only JSON to it. */
+  public static final String JSON_COLUMN_PREFIX = "stagewrite.json-column.";
+
   private static final String FORMAT_VERSION = org.apache.iceberg.TableProperties.FORMAT_VERSION;
   private static final String PREFIX = "stagewrite.";
 
@@ -99,7 +102,9 @@ public final class TableProperties {
       }
     } else if (key.startsWith("history.expire.") && !value.matches("|[1-9][0-9]{0,18}")) {
       throw createRefusal(key, value, "expected a positive integer");
-    } else if (key.equals(DELTA_ENCODINGS) || key.equals(MAINTENANCE)) {
+    } else if (key.equals(DELTA_ENCODINGS)
+        || key.equals(MAINTENANCE)
+        || key.startsWith(JSON_COLUMN_PREFIX)) {
       if (!value.matches("(?i)|true|false")) {
         throw createRefusal(key, value, "expected true or false");
       }

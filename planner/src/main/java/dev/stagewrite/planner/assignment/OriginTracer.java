@@ -31,6 +31,7 @@ final class OriginTracer {
   private final Map<Integer, List<Set<Origin>>> columnsByCte = new HashMap<>();
   private final List<Set<Origin>> comparedOrigins = new ArrayList<>();
   private final Set<Origin> operandOrigins = new HashSet<>();
+  private final Set<Origin> documentOrigins = new HashSet<>();
   private final List<Set<Origin>> resultOrigins;
 
   /** Traces {@code query}, which must bind. */
@@ -58,6 +59,18 @@ final class OriginTracer {
   /** Returns the values whose type affects a computed value or an order. */
   Set<Origin> getOperandOrigins() {
     return operandOrigins;
+  }
+
+  /** Returns the structs and lists that are converted to JSON, as the operator ->> does. */
+  Set<Origin> getDocumentOrigins() {
+    return documentOrigins;
+  }
+
+  /** Returns the values that the query returns, compares or computes with. */
+  Stream<Origin> streamUsedOrigins() {
+    return Stream.of(resultOrigins, comparedOrigins, List.of(operandOrigins))
+        .flatMap(List::stream)
+        .flatMap(Set::stream);
   }
 
   private List<Set<Origin>> traceOperator(BoundOperator operator) {
@@ -210,6 +223,12 @@ final class OriginTracer {
   }
 
   private Set<Origin> traceCall(BoundExpression node, List<Set<Origin>> operands) {
+    if (node.isCast()
+        && node.type().alias().equals("JSON")
+        && !node.getOperand(0).type().children().isEmpty()) {
+      documentOrigins.addAll(operands.get(0));
+      return describeComputed(node);
+    }
     if (node.isCast() && isImplicitCast(node)) {
       return operands.get(0);
     }

@@ -137,7 +137,23 @@ public final class TextRetyper {
             .ifPresent(inferred -> addComparison(origin, inferred, origins, assignedPaths));
       }
     }
+    tracer.getDocumentOrigins().forEach(origin -> addDocument(origin, tracer));
     return !newTypes.isEmpty();
+  }
+
+  /** An object that is only used as JSON needs no inferred fields, which would respell values. */
+  private void addDocument(Origin origin, OriginTracer tracer) {
+    if (origin.position().isEmpty()
+        && findInferredType(origin).isPresent()
+        && tracer
+            .streamUsedOrigins()
+            .noneMatch(used -> used.isStored() && overlapsPath(used.path(), origin.path()))) {
+      newTypes.put(origin.path(), JsonColumns.JSON);
+    }
+  }
+
+  private static boolean overlapsPath(List<String> first, List<String> second) {
+    return Origin.startsWith(first, second) || Origin.startsWith(second, first);
   }
 
   private void addAssignment(List<String> path, SqlType inferred, SqlType target) {
@@ -151,6 +167,9 @@ public final class TextRetyper {
       }
     } else if (target.getKind() == Kind.VARCHAR) {
       newTypes.put(path, SqlType.VARCHAR);
+    } else if (target.getKind() == Kind.JSON) {
+      boolean isJson = ((TextSource) requireNonNull(sources.get(path.get(0)))).isJson();
+      newTypes.put(path, isJson ? target : SqlType.VARCHAR);
     } else if (inferred.getChildren().isEmpty()) {
       typedPaths.add(path);
     } else {
@@ -228,11 +247,7 @@ public final class TextRetyper {
   private boolean hasConflict(List<String> columnPath) {
     return newTypes.keySet().stream()
         .filter(path -> Origin.startsWith(path, columnPath))
-        .anyMatch(
-            path ->
-                typedPaths.stream()
-                    .anyMatch(
-                        typed -> Origin.startsWith(path, typed) || Origin.startsWith(typed, path)));
+        .anyMatch(path -> typedPaths.stream().anyMatch(typed -> overlapsPath(path, typed)));
   }
 
   private SqlType replaceTypes(List<String> path, SqlType type) {

@@ -33,7 +33,9 @@ record ValueConversion(Column column, Set<Origin> origins) {
   }
 
   static String formatCast(String value, SqlType type) {
-    return "CAST(%s AS %s)".formatted(value, type);
+    SqlType storedType = JsonColumns.toStoredType(type);
+    String cast = "CAST(%s AS %s)".formatted(value, type);
+    return storedType.equals(type) ? cast : formatCast(cast, storedType);
   }
 
   /** Returns the type to which the child {@code name} of a value of type {@code target} goes. */
@@ -47,7 +49,10 @@ record ValueConversion(Column column, Set<Origin> origins) {
 
   /** Returns {@code value} itself if a cast of it needs no check. */
   private String formatPart(String value, SqlType source, SqlType target, List<String> position) {
-    if (source.equals(target) || source.equals(SqlType.NULL) || target.getKind() == Kind.VARCHAR) {
+    if (source.equals(target)
+        || source.equals(SqlType.NULL)
+        || target.getKind() == Kind.VARCHAR
+        || (target.getKind() == Kind.JSON && source.getKind() != Kind.VARCHAR)) {
       return value;
     }
     if (!source.getChildren().isEmpty() && !target.getChildren().isEmpty()) {
@@ -182,7 +187,7 @@ record ValueConversion(Column column, Set<Origin> origins) {
   }
 
   private static String formatTryCast(String value, SqlType type) {
-    return "TRY_" + formatCast(value, type);
+    return "TRY_CAST(%s AS %s)".formatted(value, type);
   }
 
   private String formatName(List<String> position) {

@@ -7,9 +7,9 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
-import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.planner.assignment.Assignments;
 import dev.stagewrite.planner.assignment.Assignments.Assignment;
+import dev.stagewrite.planner.assignment.JsonColumns;
 import dev.stagewrite.planner.assignment.TextRetyper;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
@@ -42,6 +42,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,13 +63,13 @@ public final class ChangeQuery {
   private final @Nullable FromItem source;
   private final boolean writesRows;
 
-  /** Parses {@code text}, whose target has {@code schema}. */
-  public ChangeQuery(Engine engine, String text, Schema schema) {
+  /** Parses {@code text}, whose target has {@code metadata}. */
+  public ChangeQuery(Engine engine, String text, TableMetadata metadata) {
     this.engine = engine;
     this.text = text;
     this.statement = parseStatement(engine, text);
-    this.schema = schema;
-    this.columns = IcebergTypes.toColumns(schema);
+    this.schema = metadata.schema();
+    this.columns = JsonColumns.listDeclaredColumns(metadata);
     if (schema.asStruct().caseInsensitiveField(ChangeColumns.IS_WRITTEN) != null) {
       throw StagewriteException.ofInvalidInput(
           "The column name '%s' of the target is reserved", ChangeColumns.IS_WRITTEN);
@@ -273,6 +274,7 @@ public final class ChangeQuery {
     return new ClauseValues(
         engine,
         schema,
+        columns,
         statement.target().getName(),
         sourceName,
         sourceName.isEmpty() ? List.of() : sourceColumns,

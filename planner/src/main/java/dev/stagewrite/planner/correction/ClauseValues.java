@@ -23,6 +23,7 @@ import org.apache.iceberg.types.Types;
 /**
  * Prints the row that a clause of a valid statement writes.
  *
+ * @param targetColumns the columns of {@code schema}, in their declared types
  * @param targetName the alias of the table, which has {@code schema}
  * @param sourceName the alias of the source of a MERGE; empty if that is a join, or if it has none
  * @param sourceColumns the columns of {@code sourceName}
@@ -31,6 +32,7 @@ import org.apache.iceberg.types.Types;
 record ClauseValues(
     Engine engine,
     Schema schema,
+    List<Column> targetColumns,
     String targetName,
     String sourceName,
     List<Column> sourceColumns,
@@ -67,7 +69,7 @@ record ClauseValues(
    * Returns the type of each qualified column of both tables, by its SQL in {@link #formatValues}.
    */
   Map<String, SqlType> listColumnTypes() {
-    List<Column> columns = new ArrayList<>(IcebergTypes.toColumns(schema));
+    List<Column> columns = new ArrayList<>(targetColumns);
     List<SqlExpression> references = new ArrayList<>(listReferences(targetName, columns));
     columns.addAll(sourceColumns);
     references.addAll(listReferences(sourceName, sourceColumns));

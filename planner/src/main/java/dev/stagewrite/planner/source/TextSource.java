@@ -159,6 +159,10 @@ public final class TextSource implements InputSource {
         .toList();
   }
 
+  public boolean isJson() {
+    return options.kind() == TextFormat.Kind.JSON;
+  }
+
   /** Returns whether a JSON value can be read as {@code type}. */
   public static boolean canReadJsonAs(SqlType type) {
     return TextOptions.isSupportedType(type.toString(), /* isCsv= */ false);
@@ -177,7 +181,7 @@ public final class TextSource implements InputSource {
                             column.name(), typesByName.getOrDefault(column.name(), column.type())))
                 .toList();
     Map<String, String> ambiguities = new HashMap<>(schema.ambiguities());
-    if (options.kind() == TextFormat.Kind.CSV) {
+    if (!isJson()) {
       // Every cell has only one reading as text.
       ambiguities.keySet().removeAll(typesByName.keySet());
     }

@@ -9,6 +9,7 @@ import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.planner.assignment.Assignments;
 import dev.stagewrite.planner.assignment.Assignments.Assignment;
+import dev.stagewrite.planner.assignment.JsonColumns;
 import dev.stagewrite.planner.assignment.TextRetyper;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
@@ -26,22 +27,25 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
-/** The query of an INSERT, which is converted to the columns and types of {@code schema}. */
+/** The query of an INSERT, which is converted to the columns and types of its table. */
 final class InsertQuery {
   private static final Pattern SUBQUERY_PATTERN = Pattern.compile("(?is)\\(.*\\bFROM\\b");
 
   private final Engine engine;
   private final Statement.Insert insert;
   private final Schema schema;
+  private final List<Column> columns;
   private final @Nullable ValueList valueList;
   private final SelectStatement statement;
 
-  InsertQuery(Engine engine, String sql, Schema schema) {
+  InsertQuery(Engine engine, String sql, TableMetadata metadata) {
     this.engine = engine;
-    this.schema = schema;
+    schema = metadata.schema();
+    columns = JsonColumns.listDeclaredColumns(metadata);
     insert = (Statement.Insert) StatementParser.parseStatement(engine, sql);
     valueList = parseValueList();
     statement =
@@ -121,7 +125,7 @@ final class InsertQuery {
                     .toList())
             .convertValues(context);
     StringJoiner items = new StringJoiner(", ");
-    for (Column column : IcebergTypes.toColumns(schema)) {
+    for (Column column : columns) {
       String name = Sql.quoteIdentifier(column.name());
       int index = targets.indexOf(column);
       String value =
@@ -153,7 +157,6 @@ final class InsertQuery {
 
   /** Returns the columns {@code names}, or all if there is none. */
   private List<Column> findTargets(List<String> names, int valueCount) {
-    List<Column> columns = IcebergTypes.toColumns(schema);
     List<String> columnNames = columns.stream().map(Column::name).toList();
     List<Column> targets = new ArrayList<>(names.isEmpty() ? columns : List.of());
     for (String name : names) {

@@ -4,7 +4,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
-import dev.stagewrite.input.IcebergTypes;
+import dev.stagewrite.planner.assignment.JsonColumns;
 import dev.stagewrite.planner.assignment.TextRetyper;
 import dev.stagewrite.planner.correction.ChangeQuery;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -32,22 +32,21 @@ public record SourceQuery(
   /** Parses the SQL of a request that {@link StatementBinder} has bound. */
   public static SourceQuery parse(Engine engine, QueryRequest request, Optional<TableHead> head) {
     if (request.mode() == WriteMode.MERGE) {
-      ChangeQuery change =
-          new ChangeQuery(engine, request.sql(), head.orElseThrow().metadata().schema());
+      ChangeQuery change = new ChangeQuery(engine, request.sql(), head.orElseThrow().metadata());
       return new SourceQuery(change.parseOutline(), change::retypeInputs, change::lowerStatement);
     }
     if (head.isPresent() && new TokenReader(request.sql()).isAt("INSERT")) {
-      InsertQuery insert = new InsertQuery(engine, request.sql(), head.get().metadata().schema());
+      InsertQuery insert = new InsertQuery(engine, request.sql(), head.get().metadata());
       return new SourceQuery(insert.getStatement(), insert::retypeInputs, insert::assignColumns);
     }
     SelectStatement statement = SelectStatement.parse(engine, request.sql());
     List<Column> tableColumns =
         head.filter(table -> request.mode() != WriteMode.OVERWRITE)
-            .map(table -> IcebergTypes.toColumns(table.metadata().schema()))
+            .map(table -> JsonColumns.listDeclaredColumns(table.metadata()))
             .orElse(List.of());
     return new SourceQuery(
         statement,
         sources -> TextRetyper.retypeForQuery(engine, statement.sql(), tableColumns, sources),
-        sources -> statement);
+        sources -> JsonColumns.convertResult(engine, statement, tableColumns, sources));
   }
 }

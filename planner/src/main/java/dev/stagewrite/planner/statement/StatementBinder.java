@@ -13,6 +13,7 @@ import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
+import dev.stagewrite.planner.assignment.JsonColumns;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.Alteration;
@@ -27,10 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
 
 /**
  * Converts a request whose SQL names tables, or is a statement that writes, to one over inputs
@@ -202,7 +205,7 @@ public final class StatementBinder {
             .withPartitionBy(fields == null || fields.isEmpty() ? List.of() : List.of(fields))
             .withUnpartitioned(fields == null ? head.isPresent() && !tableExists : fields.isEmpty())
             .withSortBy(create.sortTerms())
-            .withProperties(create.properties());
+            .withProperties(listProperties(create));
     Set<String> requiredNames =
         create.columns().stream()
             .filter(Statement.ColumnDefinition::isRequired)
@@ -214,17 +217,40 @@ public final class StatementBinder {
         job -> job.withDefinition(job.definition().withRequiredColumns(requiredNames)));
   }
 
+  private Map<String, String> listProperties(Statement.CreateTable create) {
+    Map<String, String> properties = new TreeMap<>();
+    head.ifPresent(
+        base -> properties.putAll(JsonColumns.followFields(base.metadata(), new Schema())));
+    create
+        .columns()
+        .forEach(
+            column ->
+                properties.putAll(
+                    JsonColumns.declareColumn(engine, column.name(), column.typeSql())));
+    properties.putAll(create.properties());
+    return properties;
+  }
+
   /** An ALTER is an append of no rows, whose commit replaces the table's definition. */
   private Binding bindAlter(Statement.AlterTable alter, TableHead base) {
     TableDefinition definition =
         new AlterationPlanner(engine, Table.at(environment, request.table()), base, alter.table())
             .planAlteration(alter.alteration());
-    Map<String, String> properties = getProperties(alter);
+    Schema schema = definition.parseSpec().schema();
+    Map<String, String> properties = JsonColumns.followFields(base.metadata(), schema);
+    if (alter.alteration() instanceof Alteration.AddColumn add) {
+      String path = String.join(".", add.path());
+      if (base.metadata().schema().caseInsensitiveFindField(path) == null) {
+        String storedPath = schema.findColumnName(schema.caseInsensitiveFindField(path).fieldId());
+        properties.putAll(JsonColumns.declareColumn(engine, storedPath, add.typeSql()));
+      }
+    }
+    properties.putAll(getProperties(alter));
     return new Binding(
         request
             .withSql(
                 formatEmptyQuery(
-                    definition.parseSpec().schema().columns().stream()
+                    schema.columns().stream()
                         .map(field -> "NULL AS " + Sql.quoteIdentifier(field.name()))))
             .withProperties(properties),
         Optional.empty(),

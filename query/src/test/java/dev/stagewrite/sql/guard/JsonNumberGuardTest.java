@@ -1,0 +1,71 @@
+package dev.stagewrite.sql.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stagewrite.engine.Engine;
+import dev.stagewrite.sql.analysis.AnalysisContext;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A JSON lookup returns each number as its document has it. */
+class JsonNumberGuardTest {
+  private static Engine engine;
+
+  @BeforeAll
+  static void createTable(@TempDir Path directory) {
+    engine = new Engine(directory, 1);
+    engine.execute(
+        """
+        CREATE TABLE t AS SELECT text::JSON AS j, text, 'fee' AS key, {'n': 12345678901234567.89} AS s
+        FROM (VALUES ('{"note": "\\"fee\\": 1.50", "fee" : 0.10, "a b": 1E3, "code": "1.50", "plain": 1.5,
+          "o": {"n": -12345678901234567.89, "l": [0.00000010, "2.0", 3]}}')) v(text)""");
+  }
+
+  @AfterAll
+  static void closeEngine() {
+    engine.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          j ->> 'fee'                               | 0.10
+          text ->> '$.o.n'                          | -12345678901234567.89
+          j ->> key                                 | 0.10
+          j ->> 'a b'                               | 1E3
+          j ->> 'note'                              | "fee": 1.50
+          j -> 'code'                               | "1.50"
+          j ->> 'plain'                             | 1.5
+          coalesce(j ->> 'absent', 'none')          | none
+          j -> 'o' -> 'l' ->> 0                     | 0.00000010
+          (j -> 'o' -> 'n')::DECIMAL(38, 2)         | -12345678901234567.89
+          j ->> 'o'                                 | {"n":-12345678901234567.89,"l":[0.00000010,"2.0",3]}
+          j -> 'o' -> '$.l[*]'                      | [0.00000010, "2.0", 3]
+          j.o.n                                     | -12345678901234567.89
+          t.j.fee                                   | 0.10
+          j['o']['l'][0]                            | 0.00000010
+          j ->> '$.o.l[*]'                          | [0.00000010, 2.0, 3]
+          json_extract(j, ['fee', 'code'])          | [0.10, "1.50"]
+          json_value(j, '$.fee')                    | 0.10
+          s ->> 'n'                                 | 12345678901234567.89
+          list_transform([j], lambda x: x ->> 'fee') | [0.10]
+          """)
+  void returnsTextOfNumber(String expression, String expectedText) {
+    String sql = "SELECT (%1$s)::VARCHAR, count(*) FROM t GROUP BY %1$s".formatted(expression);
+    AnalysisContext result =
+        JsonNumberGuard.rewriteQuery(
+            new AnalysisContext(engine, sql, Map.of("t", engine.describeQuery("FROM t"))));
+
+    assertThat(engine.query(result.getSql(), row -> row.getString(1)))
+        .containsExactly(expectedText);
+    assertThat(JsonNumberGuard.rewriteQuery(result).getSql()).isEqualTo(result.getSql());
+  }
+}

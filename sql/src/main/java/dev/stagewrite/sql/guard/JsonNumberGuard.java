@@ -1,0 +1,214 @@
+package dev.stagewrite.sql.guard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.analysis.BoundExpression;
+import dev.stagewrite.sql.analysis.BoundType;
+import dev.stagewrite.sql.rewrite.QueryEditor;
+import dev.stagewrite.sql.syntax.OperationType;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.Call;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.sql.syntax.SqlExpression.Lambda;
+import dev.stagewrite.sql.syntax.SqlExpression.Literal;
+import dev.stagewrite.sql.syntax.SqlNode;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * DuckDB's JSON lookups print each number from a DOUBLE. If a result has such a number, this
+ * repeats the lookup on a document whose numbers are strings, which keep their text.
+ */
+public final class JsonNumberGuard {
+  private static final String TEXT_FUNCTIONS = "->>|json_extract_(string|path_text)";
+  private static final String JSON_FUNCTIONS = "json_extract(_path)?|json_value";
+  private static final String NUMBER = "-?\\d[-+.\\deE]*";
+  private static final String START_MARKER = "<stagewrite_number>";
+  private static final String END_MARKER = "</stagewrite_number>";
+  private static final Pattern LAST_KEY_PATTERN =
+      Pattern.compile("(?:\\$.*\\.|/(?:.*/)?)?(\"?)(?<key>[A-Za-z_]\\w*)\\1");
+
+  /** Follows each string of the document $1 with an empty pair of markers, and removes those. */
+  private static final String MARKED_DOCUMENT =
+      """
+      replace(regexp_replace($1::JSON::VARCHAR, '("(?:[^"\\\\]|\\\\.)*")|(%1$s)', '\\1"%2$s\\2%3$s"', 'g'), '"%2$s%3$s"', '')"""
+          .formatted(NUMBER, START_MARKER, END_MARKER);
+
+  /** Much faster than {@link #MARKED_DOCUMENT}. A quote inside a string follows a backslash. */
+  private static final String QUOTED_KEY_DOCUMENT =
+      "regexp_replace($1::JSON::VARCHAR, '(\"%s\"\\s*:\\s*)(%s)', '\\1\"\\2\"', 'g')";
+
+  /** Matches a document with a number that DuckDB may print in another way. */
+  private static final String RESPELLED_NUMBER_PATTERN =
+      "(^|[:,\\[\\s])-?(\\d+\\.\\d*0([^\\d]|$)|[\\d.]{16}|[\\d.]+[eE]|0\\.0000)";
+
+  private JsonNumberGuard() {}
+
+  /**
+   * What a lookup returns.
+   *
+   * @param bound null if the plan does not locate the lookup
+   */
+  private record Lookup(
+      String function, boolean isText, boolean isList, @Nullable BoundExpression bound) {
+    static Lookup of(BoundExpression bound) {
+      return new Lookup(
+          bound.form().name(),
+          bound.type().streamTypes().anyMatch(BoundType::isText),
+          bound.type().hasId("LIST"),
+          bound);
+    }
+
+    static Lookup ofScalar(String function) {
+      return new Lookup(function, !function.matches("json_extract(_path)?"), false, null);
+    }
+  }
+
+  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+    QueryEditor editor = new QueryEditor(context);
+    IdentityHashMap<SqlExpression, Lookup> lookups = new IdentityHashMap<>();
+    context
+        .getBoundForms()
+        .matchExpressions(JsonNumberGuard::isLookup)
+        .forEach((node, bound) -> lookups.put(node, Lookup.of(bound)));
+    // The plan has no location for a call in a lambda, or for the inner operators of a -> b -> c.
+    for (Call call : context.findNodes(Call.class)) {
+      if (call.getName().matches(TEXT_FUNCTIONS + "|" + JSON_FUNCTIONS) && hasSingleResult(call)) {
+        lookups.putIfAbsent(call, Lookup.ofScalar(call.getName()));
+      }
+    }
+    for (SqlExpression outer : List.copyOf(lookups.keySet())) {
+      SqlNode node = outer;
+      while (!node.listChildren().isEmpty()
+          && node.listChildren().get(0) instanceof Lambda inner
+          && !inner.hasKeyword()) {
+        lookups.putIfAbsent(inner, Lookup.ofScalar("json_extract"));
+        node = inner;
+      }
+    }
+    for (Call call : context.findNodes(Call.class)) {
+      findGuardedLookup(call).ifPresent(lookups::remove);
+      if (!call.arguments().isEmpty()
+          && call.getOperand(0) instanceof Call document
+          && document.isCall("replace")
+          && hasMarker(document)) {
+        lookups.remove(call);
+      }
+    }
+    return editor.rewriteEntries(lookups, (node, lookup) -> rewriteNode(editor, node, lookup));
+  }
+
+  private static boolean hasSingleResult(Call call) {
+    return call.arguments().size() == 2
+        && call.getOperand(1) instanceof Literal path
+        && !path.text().contains("*");
+  }
+
+  private static boolean hasMarker(SqlExpression node) {
+    return node.hasNode(Literal.class, literal -> literal.text().contains(START_MARKER));
+  }
+
+  /** Returns the lookup of a column's field that {@code node} guards, which a scan may evaluate. */
+  public static Optional<SqlExpression> findGuardedLookup(SqlExpression node) {
+    return node instanceof Call call
+            && call.isCall("invoke")
+            && call.arguments().size() == 3
+            && call.getOperand(2) instanceof Call lookup
+            && lookup.arguments().size() == 2
+            && lookup.getOperand(0).equals(call.getOperand(1))
+            && hasMarker(call.getOperand(0))
+        ? Optional.of(lookup)
+        : Optional.empty();
+  }
+
+  private static boolean isLookup(BoundExpression bound) {
+    return bound.operands().size() == 2 && bound.isCall(TEXT_FUNCTIONS + "|" + JSON_FUNCTIONS);
+  }
+
+  private static SqlExpression rewriteNode(QueryEditor editor, SqlExpression node, Lookup lookup) {
+    List<SqlNode> operands = node.listChildren();
+    if ((node instanceof Call || node instanceof Lambda) && operands.size() == 2) {
+      return rewriteLookup(
+          editor, lookup, (SqlExpression) operands.get(0), (SqlExpression) operands.get(1));
+    }
+    BoundExpression bound = requireNonNull(lookup.bound);
+    String path = bound.getOperand(1).getConstantText();
+    if (!path.startsWith("$")) {
+      return node;
+    }
+    if (node.isOperation(OperationType.ARRAY_EXTRACT)
+        || node.isOperation(OperationType.STRUCT_EXTRACT)) {
+      return rewriteLookup(editor, lookup, (SqlExpression) operands.get(0), Literal.ofString(path));
+    }
+    if (node instanceof ColumnReference column) {
+      // Each name after the JSON value is one lookup.
+      int nameCount = column.path().size() - 1;
+      for (BoundExpression inner = bound.getOperand(0);
+          isLookup(inner);
+          inner = inner.getOperand(0)) {
+        path = inner.getOperand(1).getConstantText() + path.substring(1);
+        nameCount--;
+      }
+      if (nameCount > 0) {
+        return rewriteLookup(
+            editor,
+            lookup,
+            new ColumnReference(column.path().subList(0, nameCount)),
+            Literal.ofString(path));
+      }
+    }
+    return node;
+  }
+
+  private static SqlExpression rewriteLookup(
+      QueryEditor editor, Lookup lookup, SqlExpression document, SqlExpression path) {
+    String function =
+        lookup.function.matches(TEXT_FUNCTIONS) ? "json_extract_string" : lookup.function;
+    String cast = lookup.isText ? "" : "::JSON";
+    String markedLookup = function + "(" + MARKED_DOCUMENT + ", $2)";
+    if (lookup.isList) {
+      return editor.createExpression(
+          "list_transform(%s, lambda stagewrite_item: %s%s)"
+              .formatted(markedLookup, removeMarkers("stagewrite_item"), cast),
+          document,
+          path);
+    }
+    Matcher key = LAST_KEY_PATTERN.matcher(path instanceof Literal literal ? literal.text() : "");
+    String keyBranch =
+        key.matches()
+            ? "WHEN left($3::VARCHAR, 1) NOT IN ('[', '{') THEN json_extract_string(%s, $2)%s"
+                .formatted(QUOTED_KEY_DOCUMENT.formatted(key.group("key"), NUMBER), cast)
+            : "";
+    String call = function + "($1, $2)";
+    String body =
+        """
+        CASE WHEN $3 IS NULL OR NOT regexp_matches($3::VARCHAR, '^(-?\\d+[.e]|[\\[{])') THEN $3
+          WHEN NOT regexp_matches(%s, '%s') THEN $3 %s ELSE %s%s END"""
+            .formatted(
+                lookup.bound == null || lookup.bound.getOperand(0).isCast()
+                    ? "$1::JSON::VARCHAR"
+                    : "$1::VARCHAR",
+                RESPELLED_NUMBER_PATTERN,
+                keyBranch,
+                removeMarkers(markedLookup),
+                cast);
+    if (document instanceof ColumnReference && path instanceof Literal) {
+      return editor.createLet(body, document, path, editor.createExpression(call, document, path));
+    }
+    return editor.createLet(
+        "invoke(lambda stagewrite_result: %s, %s)"
+            .formatted(body.replace("$3", "stagewrite_result"), call),
+        document,
+        path);
+  }
+
+  private static String removeMarkers(String value) {
+    return "replace(replace(replace(replace(%1$s::VARCHAR, '\"%2$s', ''), '%3$s\"', ''), '%2$s', ''), '%3$s', '')"
+        .formatted(value, START_MARKER, END_MARKER);
+  }
+}
