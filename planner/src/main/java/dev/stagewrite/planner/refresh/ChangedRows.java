@@ -45,7 +45,7 @@ final class ChangedRows {
       terms.clear();
       terms.add(difference);
     }
-    movedFilters.findCrossingRows(pipeline).map(scans::scanFilteredFiles).ifPresent(terms::add);
+    movedFilters.findCrossingRows(pipeline).flatMap(scans::scanCommonRows).ifPresent(terms::add);
     return Operators.concatenateRows(terms, columns);
   }
 

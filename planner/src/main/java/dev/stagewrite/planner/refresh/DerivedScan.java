@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A source that the operators of a refresh scan in place of an input.
  *
- * @param files the added or removed files; null for the current ones
+ * @param files the added, removed or unchanged files; null for all current ones
  * @param filter lets a scan of the current files skip rows
  * @param fraction the expected size of what is read, relative to the input
  */

@@ -19,6 +19,7 @@ import dev.stagewrite.input.text.csv.CsvRowReader;
 import dev.stagewrite.planner.source.Compaction;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +36,17 @@ import java.util.stream.Stream;
  * delete files is both removed and added.
  *
  * @param sizeBytes that of the current files
+ * @param newFiles the current files that have the rows of {@code added}
+ * @param compacted the old files with the other rows of {@code newFiles}, which a compaction copied
  * @param isIdentical whether the same files come in the same order
  */
 public record FileChanges(
-    long sizeBytes, PinnedInput added, PinnedInput removed, boolean isIdentical) {
+    long sizeBytes,
+    PinnedInput added,
+    PinnedInput removed,
+    List<InputFile> newFiles,
+    List<InputFile> compacted,
+    boolean isIdentical) {
   /** The CSV heads that are read at once, each with a few megabytes of heap. */
   private static final int CONCURRENT_HEAD_COUNT = 16;
 
@@ -57,11 +65,38 @@ public record FileChanges(
       throw new FullRunException(
           "The columns of input '" + current.name() + "' or their types have changed");
     }
-    Map<InputFile, Integer> counts = new LinkedHashMap<>();
     List<PinnedInput> states = new ArrayList<>(List.of(previous));
     compactions.forEach(
         compaction -> states.addAll(List.of(compaction.before(), compaction.after())));
     states.add(current);
+    Map<InputFile, Integer> pinnedCounts = countChanges(List.of(previous, current));
+    List<InputFile> unpinned = listFiles(pinnedCounts, 1);
+    List<InputFile> replaced = listFiles(pinnedCounts, -1);
+    Map<InputFile, Integer> counts = compactions.isEmpty() ? pinnedCounts : countChanges(states);
+    List<InputFile> compacted = List.of();
+    if (!subtractFiles(listFiles(counts, 1), unpinned).isEmpty()) {
+      if (subtractFiles(listFiles(counts, -1), replaced).isEmpty()) {
+        compacted = subtractFiles(replaced, listFiles(counts, -1));
+      } else {
+        // A row can be in an added and in a removed file that neither job pinned.
+        counts = pinnedCounts;
+      }
+    }
+    List<InputFile> added = listFiles(counts, 1);
+    checkDialects(environment, previous, current, counts);
+    return new FileChanges(
+        current.sumSizeBytes(),
+        deriveInput(current, "added", added, states),
+        deriveInput(previous, "removed", listFiles(counts, -1), states),
+        subtractFiles(added, unpinned).isEmpty() ? added : unpinned,
+        compacted,
+        previous.files().size() == current.files().size()
+            && countEqualFiles(previous.files(), current.files()) == current.files().size());
+  }
+
+  /** Returns how often each file is added, less removed, within each pair of {@code states}. */
+  private static Map<InputFile, Integer> countChanges(List<PinnedInput> states) {
+    Map<InputFile, Integer> counts = new LinkedHashMap<>();
     for (int index = 0; index < states.size(); index += 2) {
       List<InputFile> oldFiles = states.get(index).files();
       List<InputFile> newFiles = states.get(index + 1).files();
@@ -73,18 +108,37 @@ public record FileChanges(
           .subList(equalCount, newFiles.size())
           .forEach(file -> counts.merge(removeOffsets(file), 1, Integer::sum));
     }
-    List<InputFile> added = new ArrayList<>();
-    List<InputFile> removed = new ArrayList<>();
+    return counts;
+  }
+
+  /** Returns the files whose count has {@code sign}, each as often as its count says. */
+  private static List<InputFile> listFiles(Map<InputFile, Integer> counts, int sign) {
+    List<InputFile> files = new ArrayList<>();
     counts.forEach(
-        (file, count) ->
-            (count > 0 ? added : removed).addAll(Collections.nCopies(Math.abs(count), file)));
-    checkDialects(environment, previous, current, counts);
-    return new FileChanges(
-        current.sumSizeBytes(),
-        deriveInput(current, "added", added, states),
-        deriveInput(previous, "removed", removed, states),
-        previous.files().size() == current.files().size()
-            && countEqualFiles(previous.files(), current.files()) == current.files().size());
+        (file, count) -> files.addAll(Collections.nCopies(Math.max(0, sign * count), file)));
+    return files;
+  }
+
+  /** Returns {@code files} without one occurrence for each of {@code storedFiles}. */
+  private static List<InputFile> subtractFiles(List<InputFile> files, List<InputFile> storedFiles) {
+    Map<InputFile, Integer> counts = new HashMap<>();
+    storedFiles.forEach(file -> counts.merge(file, 1, Integer::sum));
+    List<InputFile> remainingFiles = new ArrayList<>();
+    for (InputFile file : files) {
+      if (counts.merge(removeOffsets(file), -1, Integer::sum) < 0) {
+        remainingFiles.add(file);
+      }
+    }
+    return remainingFiles;
+  }
+
+  /**
+   * Returns files with exactly those rows of {@code currentFiles} that are not in {@code added},
+   * and possibly with other rows that both jobs pinned.
+   */
+  List<InputFile> listCommonFiles(List<InputFile> currentFiles) {
+    return Stream.concat(subtractFiles(currentFiles, newFiles).stream(), compacted.stream())
+        .toList();
   }
 
   /** Returns the length of the common prefix, which after an append is every old file. */
@@ -100,7 +154,7 @@ public record FileChanges(
   /** Returns the changes of an input that has none. */
   public static FileChanges ofNone(PinnedInput current) {
     PinnedInput empty = current.withFiles(List.of());
-    return new FileChanges(current.sumSizeBytes(), empty, empty, true);
+    return new FileChanges(current.sumSizeBytes(), empty, empty, List.of(), List.of(), true);
   }
 
   /** Returns changes that add one byte of the last file, for estimates. */
@@ -113,6 +167,8 @@ public record FileChanges(
                 .map(file -> file.withByteRange(0, 1))
                 .toList()),
         current.withFiles(List.of()),
+        List.of(),
+        List.of(),
         false);
   }
 
@@ -239,7 +295,8 @@ public record FileChanges(
             .map(FileChanges::removeOffsets)
             .collect(Collectors.toSet());
     List<InputFile> files =
-        Stream.concat(removed.files().stream(), added.files().stream())
+        Stream.of(removed.files(), added.files(), compacted)
+            .flatMap(List::stream)
             .filter(file -> !currentFiles.contains(file))
             .flatMap(
                 file ->
