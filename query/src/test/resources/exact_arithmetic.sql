@@ -158,7 +158,7 @@ SELECT id FROM t WHERE (id, amount / 0.05) IN ((2, 82))
 -- error: a comparison of rows
 
 SELECT floor(q), to_json(s) FROM (SELECT amount / 3 AS q FROM t) s
--- error: also read as a struct
+-- 0.0|{"q":0.5}; 1.0|{"q":1.3666666666666665}; -2.0|{"q":-1.3666666666666665}; NULL|{"q":null}
 
 SELECT round(sum(DISTINCT amount / id), 2) FROM t
 -- error: sum(DISTINCT
@@ -191,7 +191,7 @@ SELECT wide BETWEEN rate AND 2, MAP {1: wide, 2: rate} FROM t WHERE id = 1
 -- false|{1=1.0000, 2=1.0049}
 
 SELECT x FROM (SELECT wide AS x FROM t) a FULL JOIN (SELECT rate AS x FROM t) b USING (x)
--- error: Cast that value to DECIMAL(38, 4)
+-- 1.0000; 1.0000; 1.0000; 1.0000; 1.0049; 1.0049; 1.0049; 1.0049
 
 SELECT coalesce(wide * 100000000000000000000000000000000000, rate) FROM t
 -- error: DECIMAL(38,4)
@@ -254,7 +254,7 @@ SELECT floor(x / 0.05) AS x FROM unnest([1.50, 4.10]) u(x) GROUP BY u.x HAVING x
 -- 82.0
 
 WITH c AS (SELECT amount / 0.05 AS q FROM t) SELECT r FROM c c(r) WHERE EXISTS (FROM c WHERE q > r)
--- error: alias of an outer query
+-- 30.0; -81.99999999999999
 
 SELECT median(x), round(median(x), 2), median(x)::DECIMAL(9, 3), median(x) > 1, floor(median(x) * 200), round(coalesce(median(x), 0), 2), round(median(x) / 0.5, 2) FROM (VALUES (1.00), (1.01)) v(x)
 -- 1.005|1.01|1.005|true|201|1.01|2.01
@@ -333,3 +333,42 @@ SELECT id, row_number() OVER (ORDER BY share - floor(share) DESC, id) FROM (SELE
 
 SELECT INTERVAL (amount / 0.05) DAY FROM t WHERE id = 2
 -- 82 days
+
+SELECT floor(id / 2) AS band, sum(id) AS id FROM t GROUP BY band HAVING band < 2
+-- 0.0|1; 1.0|5
+
+SELECT floor(id / 2) AS id, count(*) FROM t GROUP BY 1 HAVING id >= 1
+-- 1.0|2; 2.0|1
+
+SELECT floor(id / 10) AS band, count(*) FROM (SELECT id, {'id': id * 10} AS s FROM t) WHERE floor(s.id / 10) > 0 GROUP BY band
+-- 0.0|4
+
+SELECT n FROM (SELECT 19 / 100 AS tax, count(*) AS n FROM t GROUP BY ROLLUP (id < 2, tax)) WHERE tax > 0
+-- 1; 3
+
+SELECT round(avg(a1)) FROM (VALUES (1, 1, 1), (5, 5, 0)) v(a1, a2, b) WHERE COLUMNS('^a') > 0 AND COLUMNS('^b') = 1
+-- 1.0
+
+SELECT count(*) BETWEEN 3000 AND 7000, round(avg(a1)) FROM (SELECT 1 AS a1, 1 AS a2, 1 AS a3 FROM range(10000)) WHERE COLUMNS('^a') > 0 AND random() < 0.5
+-- true|1.0
+
+SELECT list_transform([10], lambda fee: (fee + round(COLUMNS('^fee') / 12))::INTEGER) FROM (SELECT 120 AS fee)
+-- [20]
+
+WITH p AS (SELECT 1 AS k, id / 4 AS q FROM t WHERE id < 3) SELECT high, low FROM p a(k, high) NATURAL JOIN p b(k, low) WHERE high > low
+-- 0.5|0.25
+
+SELECT round(q) FROM (SELECT * REPLACE (0 AS r), n / 4 AS q, 8 / 4 FROM (SELECT 40 AS n, 1 AS r) a, (SELECT 1 AS r) b UNION ALL SELECT 0, 0, 100 / 4, 800 / 4)
+-- 10.0; 25.0
+
+SELECT DISTINCT round(avg(n) FILTER (random() < 0.5), 2), round(wavg(n, 1 + (random() * 0)::INTEGER)) FROM (SELECT range % 9 AS k, 100 AS n FROM range(9000)) GROUP BY k
+-- 100.0|100.0
+
+SELECT abs(q - round(q)) <= 0.5 FROM (SELECT (SELECT sum(range) FROM range(100000) USING SAMPLE 10% (bernoulli)) / 4 AS q)
+-- true
+
+SELECT median(amount) FILTER (random() < 0.5) FROM t
+-- error: would evaluate a sample, random() or a similar function twice
+
+SELECT round(u.rowid / 4) FROM t u
+-- error: the meaning of its names cannot be verified

@@ -98,7 +98,7 @@ class TableNameTest extends StatementTestBase {
       FROM a.missing                                                           | Table a.missing does not exist
       FROM a."../b/lines"                                                      | is invalid
       FROM lake.a.lines                                                        | Catalog 'lake' is not configured
-      FROM a.lines WHERE EXISTS (FROM b.lines WHERE a.lines.id = b.lines.id)   | Give them aliases
+      FROM a.lines WHERE EXISTS (FROM b.lines WHERE a.lines.id = lines.id)     | Give them aliases
       FROM a.lines AT (VERSION => 9)                                           | no version
       FROM a.lines AT (TIMESTAMP => '2001-01-01')                              | its history starts at
       SELECT missing FROM a.lines                                              | "missing" not found

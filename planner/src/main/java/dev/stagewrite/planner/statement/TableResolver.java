@@ -16,6 +16,7 @@ import dev.stagewrite.sql.analysis.FunctionCatalog;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.Macro;
+import dev.stagewrite.sql.statement.MacroCalls;
 import dev.stagewrite.sql.statement.QualifiedName;
 import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.sql.statement.Statement.ObjectKind;
@@ -113,7 +114,7 @@ public final class TableResolver {
     String expanded =
         environment.warehouse() == null
             ? sql
-            : Macro.expandCalls(engine, sql, parser.apply(sql), this::findMacro);
+            : new MacroCalls(parser, this::findMacro).expandStatement(engine, sql);
     return new TableReferences(expanded, parser)
         .replaceTables(
             table -> needsResolution(table, visibleInputs, mayBeTable),

@@ -111,6 +111,9 @@ class RewritePipelineTest {
         IntStream.range(2, 1200).mapToObj(String::valueOf).collect(Collectors.joining(", "));
     returnsExpectedRows("long_in_lists", "SELECT id FROM t WHERE id IN (" + items + ")", "2");
     returnsExpectedRows("long_in_lists", "SELECT id FROM t WHERE id NOT IN (" + items + ")", "1");
+    String conditionalSql =
+        "SELECT v FROM (VALUES ('2'), ('a')) x(v) WHERE CASE WHEN v < 'a' THEN v::INTEGER IN (%s) END";
+    assertThat(queryRows(rewriteSql(conditionalSql.formatted(items)))).isEqualTo("2");
   }
 
   @ParameterizedTest

@@ -1,10 +1,9 @@
 package dev.stagewrite.sql.analysis;
 
-import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
+import dev.stagewrite.sql.syntax.InvalidInputs;
 import dev.stagewrite.sql.syntax.ParsedQuery;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.SqlExpression;
@@ -154,14 +153,9 @@ public final class AnalysisContext {
   /** Returns the result columns, or none if the query does not bind. Equal names get suffixes. */
   public List<Column> getColumns() {
     if (columns == null) {
-      try {
-        columns = engine.describeQuery(Sql.formatSubquery(sql));
-      } catch (StagewriteException e) {
-        if (e.getCode() != ErrorCode.INVALID_INPUT) {
-          throw e;
-        }
-        columns = List.of();
-      }
+      columns =
+          InvalidInputs.tryCompute(() -> engine.describeQuery(Sql.formatSubquery(sql)))
+              .orElse(List.of());
     }
     return columns;
   }

@@ -6,7 +6,9 @@ import dev.stagewrite.engine.JsonObject;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.sql.syntax.SqlError;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -111,20 +113,45 @@ public final class BoundPlan {
 
   /** Returns the node kinds and column indexes, which no spelling of a name changes. */
   public List<Object> listStructure() {
+    return operators.isEmpty() ? List.of() : describeNode(getRoot());
+  }
+
+  private static List<Object> describeNode(BoundNode node) {
     List<Object> structure = new ArrayList<>();
-    for (BoundOperator operator : operators) {
+    if (node instanceof BoundOperator operator) {
       structure.add(
           operator.detail() instanceof BoundOperator.TableScan scan
               ? scan.columnIndexes()
               : operator.kind());
-    }
-    for (BoundExpression expression : expressions) {
+      if (operator.hasKind(BoundOperator.Kind.LOGICAL_FILTER)) {
+        return List.of(
+            describeNode(operator.inputs().get(0)), countConjuncts(operator.expressions()));
+      }
+    } else if (node instanceof BoundExpression expression) {
+      if (expression.isConstruct("CONJUNCTION_AND")) {
+        return List.of(countConjuncts(expression.operands()));
+      }
       structure.add(
           expression.form() instanceof BoundExpression.Reference reference
               ? reference.index()
               : expression.form().getClass());
       structure.add(expression.type().id());
     }
+    for (BoundNode child : node.listChildren()) {
+      structure.add(describeNode(child));
+    }
     return structure;
+  }
+
+  /** The order of conditions depends on how their ANDs are nested, which printing does not keep. */
+  private static Map<Object, Integer> countConjuncts(List<BoundExpression> conditions) {
+    Map<Object, Integer> counts = new HashMap<>();
+    for (BoundExpression condition : conditions) {
+      (condition.isConstruct("CONJUNCTION_AND")
+              ? countConjuncts(condition.operands())
+              : Map.<Object, Integer>of(describeNode(condition), 1))
+          .forEach((conjunct, count) -> counts.merge(conjunct, count, Integer::sum));
+    }
+    return counts;
   }
 }

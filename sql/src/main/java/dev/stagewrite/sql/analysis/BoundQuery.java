@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 public final class BoundQuery {
   private final Engine engine;
   private final SelectStatement statement;
+  private final String originalSql;
   private final Map<String, List<Column>> scannedInputs = new TreeMap<>();
   private final AnalysisContext context;
 
@@ -38,6 +39,7 @@ public final class BoundQuery {
     inputs.forEach(this::createTable);
     context = rewriter.apply(original.toContext(engine, inputs));
     statement = original.withSql(context.getSql());
+    originalSql = original.sql();
     BoundPlan plan = context.getPlan();
     plan.requireValid();
     for (BoundOperator.TableScan scan : plan.listScans()) {
@@ -77,10 +79,13 @@ public final class BoundQuery {
                         ? columns.get(index)
                         : new Column("stagewrite_unnamed_" + index, columns.get(index).type()))
             .toList();
+    // The rules write out stars, which use no name. Some queries bind only after a rule.
+    String sql = BoundPlan.bindSql(engine, originalSql).isValid() ? originalSql : statement.sql();
+    BoundPlan plan = BoundPlan.bindSql(engine, sql);
     createTable(inputName, renamedColumns);
-    BoundPlan renamedPlan = BoundPlan.bindSql(engine, statement.sql());
+    BoundPlan renamedPlan = BoundPlan.bindSql(engine, sql);
     createTable(inputName, columns);
-    return !context.getPlan().listStructure().equals(renamedPlan.listStructure());
+    return !plan.listStructure().equals(renamedPlan.listStructure());
   }
 
   /** Checks the calls that macros and views expand to. */

@@ -1,7 +1,9 @@
 package dev.stagewrite.sql.analysis;
 
 import dev.stagewrite.engine.Sql;
+import dev.stagewrite.sql.syntax.FromItem;
 import dev.stagewrite.sql.syntax.NodeMapper;
+import dev.stagewrite.sql.syntax.QueryBody.Select;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.Cast;
@@ -23,9 +25,16 @@ import java.util.stream.Stream;
 public final class Expressions {
   private Expressions() {}
 
+  /** Returns whether two evaluations of {@code node} can differ. */
   public static boolean isVolatile(SqlNode node) {
-    return node.hasNode(
-        Call.class, call -> FunctionRules.VOLATILE_FUNCTIONS.contains(call.getName()));
+    return node.hasNode(SqlNode.class, Expressions::isVolatileNode);
+  }
+
+  /** Returns whether {@code node} itself is a volatile call, or has a sample. */
+  public static boolean isVolatileNode(SqlNode node) {
+    return (node instanceof Call call && FunctionRules.VOLATILE_FUNCTIONS.contains(call.getName()))
+        || (node instanceof FromItem table && table.sample() != null)
+        || (node instanceof Select select && select.sample() != null);
   }
 
   public static boolean readsColumn(SqlNode node) {
@@ -42,7 +51,19 @@ public final class Expressions {
     return node instanceof ColumnReference column ? column.getName() : "";
   }
 
-  /** Compares two expressions without the case of names, and the qualifiers that one omits. */
+  /**
+   * Compares two expressions of one scope without the case of names. If true, their values are
+   * equal.
+   */
+  public static boolean isEqualExpression(SqlExpression first, SqlExpression second) {
+    return isSameExpression(first, second)
+        && listColumnPaths(first).equals(listColumnPaths(second));
+  }
+
+  /**
+   * Compares two expressions without the case of names, and the qualifiers that one omits. If true,
+   * DuckDB may take one for the other, but {@code s.x} can also be a field.
+   */
   public static boolean isSameExpression(SqlExpression first, SqlExpression second) {
     if (first.getClass() != second.getClass()
         || !normalizeNames(first).equals(normalizeNames(second))) {

@@ -13,6 +13,18 @@ public final class FunctionRules {
   public static final Set<String> VOLATILE_FUNCTIONS =
       Set.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid", "reservoir_quantile");
 
+  /** The macros that aggregate rows. DuckDB lists them with its scalar macros. */
+  public static final Set<String> AGGREGATE_MACROS =
+      Set.of(
+          "wavg",
+          "weighted_avg",
+          "geomean",
+          "geometric_mean",
+          "json_group_array",
+          "json_group_object",
+          "json_group_structure",
+          "variant_group_array");
+
   /** Functions that read the clock. A job's session replaces them with macros of the same names. */
   static final Set<String> CLOCK_FUNCTIONS =
       Set.of(

@@ -15,7 +15,7 @@ public enum OrderSensitiveAggregate {
   LIST("list|array_agg"),
   STRING("string_agg|group_concat|listagg"),
   /** Macros over {@code string_agg}. */
-  STRING_MACRO("json_group_array|json_group_object"),
+  STRING_MACRO("json_group_array|json_group_object|json_group_structure"),
   /** Their states are lists, which a spill on one thread keeps in order. */
   OTHER("lttb|variant_group_array|variant_group_object");
 

@@ -18,7 +18,6 @@ import dev.stagewrite.sql.syntax.QueryBody.Select;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
-import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.TableSource;
 import dev.stagewrite.sql.syntax.TableSource.JoinedTables;
@@ -28,6 +27,7 @@ import dev.stagewrite.sql.syntax.TableSource.Pivot;
 import dev.stagewrite.sql.syntax.TableSource.TableFunction;
 import dev.stagewrite.sql.syntax.TableSource.ValueRows;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +44,7 @@ final class ColumnResolver {
   private final AnalysisContext context;
   private final NameResolver names;
   private final TypeResolver types;
+  private final Map<SqlExpression, String> expressionNames = new HashMap<>();
   private final IdentityHashMap<FromItem, Producer> producers = new IdentityHashMap<>();
   private final IdentityHashMap<FromItem, Select> readers = new IdentityHashMap<>();
   private final IdentityHashMap<FromItem, List<NamedColumn>> columnsByTable =
@@ -103,7 +104,14 @@ final class ColumnResolver {
       for (int suffix = 1; !usedNames.add(name); suffix++) {
         name = stem + "_" + suffix;
       }
-      columns.add(new NamedColumn(table.getName(), name, column.origin(), false));
+      columns.add(
+          new NamedColumn(
+              table.getName(),
+              name,
+              column.origin(),
+              false,
+              List.of(new NamedColumn.Source(table, name)),
+              List.of()));
     }
     return columns;
   }
@@ -229,7 +237,18 @@ final class ColumnResolver {
             case RIGHT -> right.origin();
             default -> left.origin();
           };
-      replacements.put(left, List.of(new NamedColumn(left.name(), key), requireQualifier(left)));
+      List<NamedColumn.Source> joinedSources =
+          pair.stream().flatMap(side -> side.listSources().stream()).toList();
+      NamedColumn primary = join.kind() == JoinedTables.Kind.RIGHT ? right : left;
+      List<NamedColumn.Source> sources =
+          join.kind() == JoinedTables.Kind.FULL || primary.sources().size() > 1
+              ? joinedSources
+              : primary.sources();
+      replacements.put(
+          left,
+          List.of(
+              new NamedColumn("", left.name(), key, false, sources, joinedSources),
+              requireQualifier(left)));
       replacements.put(right, List.of(requireQualifier(right)));
     }
     return listBothSides(join).stream()
@@ -238,7 +257,13 @@ final class ColumnResolver {
   }
 
   private static NamedColumn requireQualifier(NamedColumn column) {
-    return new NamedColumn(column.tableName(), column.name(), column.origin(), true);
+    return new NamedColumn(
+        column.tableName(),
+        column.name(),
+        column.origin(),
+        true,
+        column.sources(),
+        column.joinedSources());
   }
 
   /** Returns the columns of a Query, QueryBody or ValueRows. */
@@ -256,8 +281,8 @@ final class ColumnResolver {
       return listOutputs(query.body());
     }
     if (node instanceof Select select) {
-      return select.items().stream()
-          .flatMap(item -> expandItem(select, item).stream())
+      return names.getStars().expandItems(select).stream()
+          .flatMap(item -> listTerms(item).stream())
           .map(
               column ->
                   new OutputColumn(column.name(), List.of(new Branch(select, 0, column.term()))))
@@ -310,14 +335,8 @@ final class ColumnResolver {
         .toList();
   }
 
-  private List<NamedTerm> expandItem(Select select, Item item) {
+  private List<NamedTerm> listTerms(Item item) {
     SqlExpression expression = item.expression();
-    if (expression instanceof Star star && star.selector() == null && item.alias().isEmpty()) {
-      return expandStar(select, star);
-    }
-    if (!new Item(expression).isUnnamedColumn()) {
-      return expandColumnsItem(select, item);
-    }
     if (expression instanceof Call call && call.isCall("unnest", "unlist")) {
       List<Column> columns = types.describeItem(new Item(getColumnName(item), call));
       if (columns.size() > 1 || !columns.get(0).name().equals(getColumnName(item))) {
@@ -333,63 +352,18 @@ final class ColumnResolver {
         .toList();
   }
 
-  private String getColumnName(Item item) {
+  /** Returns the name of the column of {@code item}, which has no star. */
+  String getColumnName(Item item) {
+    SqlExpression expression = item.expression();
     if (!item.alias().isEmpty()) {
       return item.alias();
+    } else if (expression instanceof ColumnReference column) {
+      return column.getName();
     }
-    return item.expression() instanceof ColumnReference column
-        ? column.getName()
-        : context.formatExpression(item.expression());
-  }
-
-  private List<NamedTerm> expandColumnsItem(Select select, Item item) {
-    String tableName = item.expression().findOwnNodes(Star.class).get(0).tableName();
-    List<NamedColumn> input = NamedColumn.selectColumns(listColumns(select.from()), tableName);
-    List<Column> columns = types.describeStars(item, tableName, input);
-    if (item.expression() instanceof Star && item.alias().isEmpty()) {
-      return columns.stream()
-          .map(
-              column ->
-                  new NamedTerm(
-                      column.name(),
-                      findColumn(input, tableName, column.name())
-                          .orElseThrow(() -> Refusals.createRefusal("COLUMNS"))
-                          .toTerm()))
-          .toList();
-    }
-    return toGeneratedTerms(toOpaqueColumns(columns, List.of(item.expression()), input));
-  }
-
-  private List<NamedTerm> expandStar(Select select, Star star) {
-    List<NamedColumn> tableColumns = listColumns(select.from());
-    List<NamedColumn> candidates = NamedColumn.selectColumns(tableColumns, star.tableName());
-    boolean isStruct = candidates.isEmpty();
-    if (isStruct) {
-      List<NamedColumn> struct = findColumn(tableColumns, "", star.tableName()).stream().toList();
-      Item fields = new Item(new Call("unnest", List.of(new ColumnReference(star.tableName()))));
-      candidates = toOpaqueColumns(types.describeStars(fields, "", struct), List.of(), struct);
-    }
-    List<NamedTerm> columns = new ArrayList<>();
-    for (NamedColumn column : candidates) {
-      if (star.exclusions().stream().noneMatch(excluded -> column.hasPath(excluded.path()))) {
-        Term term =
-            isStruct
-                ? new NamedColumn(star.tableName(), column.name(), column.origin(), true).toTerm()
-                : column.toTerm();
-        columns.add(
-            new NamedTerm(
-                star.renames().stream()
-                    .filter(rename -> column.hasPath(rename.column().path()))
-                    .map(Star.Rename::newName)
-                    .findFirst()
-                    .orElse(column.name()),
-                star.replacements().stream()
-                    .filter(item -> item.alias().equalsIgnoreCase(column.name()))
-                    .map(item -> names.resolveTerm(item.expression()))
-                    .findFirst()
-                    .orElse(term)));
-      }
-    }
-    return columns;
+    return names
+        .findResolution(expression)
+        .map(Resolution::column)
+        .map(NamedColumn::name)
+        .orElseGet(() -> expressionNames.computeIfAbsent(expression, context::formatExpression));
   }
 }

@@ -111,14 +111,6 @@ final class ConsumerRewriter {
                     : analyzer.replaceOperands(expression, operands, formulas));
   }
 
-  /** Returns whether {@code expression} would consume an operand that is a quotient. */
-  static boolean mayConsume(SqlExpression expression) {
-    return expression instanceof Cast
-        || isComparison(expression)
-        || isRounding(expression)
-        || expression.isCall("sign", "nullif");
-  }
-
   private static boolean isRounding(SqlExpression expression) {
     return expression.isCall(
         "round", "round_even", "roundbankers", "trunc", "floor", "ceil", "ceiling", "fdiv");
@@ -169,6 +161,7 @@ final class ConsumerRewriter {
       case "nullif" ->
           analyzer
               .findOperands(names.resolveTerms(call.listOperands()))
+              .filter(operands -> !Expressions.isVolatile(call.getOperand(0)))
               .map(
                   operands ->
                       editor.createExpression(

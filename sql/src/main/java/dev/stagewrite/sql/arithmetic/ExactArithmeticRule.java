@@ -4,8 +4,6 @@ import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.arithmetic.Formula.Domain;
-import dev.stagewrite.sql.arithmetic.Origin.Exported;
-import dev.stagewrite.sql.arithmetic.Origin.TableRow;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.rewrite.RewriteRule;
 import dev.stagewrite.sql.syntax.FromItem;
@@ -18,8 +16,6 @@ import dev.stagewrite.sql.syntax.QueryBody.Select.GroupBy;
 import dev.stagewrite.sql.syntax.SqlError;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
-import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
-import dev.stagewrite.sql.syntax.SqlExpression.PositionalReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import dev.stagewrite.sql.syntax.SqlExpression.Subquery;
 import dev.stagewrite.sql.syntax.SqlNode;
@@ -98,21 +94,9 @@ public final class ExactArithmeticRule implements NodeMapper {
   }
 
   /**
-   * Returns whether a rule of this package needs each column of a COLUMNS below {@code node}
-   * written out.
+   * Returns false if the rule cannot apply. The plan has no division of constants, and no macro.
    */
-  public static boolean needsExpansion(AnalysisContext context, SqlExpression node) {
-    if (node instanceof Call call
-        && ValueAggregate.find(call).filter(ValueAggregate::isInterpolating).isPresent()) {
-      return true;
-    }
-    return (ConsumerRewriter.mayConsume(node)
-            || (node instanceof Call call && QuotientAnalyzer.isSource(call)))
-        && mayHaveQuotient(context);
-  }
-
-  /** The plan has no division of constants, and no macro. */
-  private static boolean mayHaveQuotient(AnalysisContext context) {
+  public static boolean mayHaveQuotient(AnalysisContext context) {
     return context.hasNode(Call.class, QuotientAnalyzer::isSource)
         && context.getPlan().isValid()
         && (context.hasNode(
@@ -173,18 +157,6 @@ public final class ExactArithmeticRule implements NodeMapper {
         && pivot.groupNames().isEmpty()
         && !fractionColumns.listAddedNames(pivot.input(), "").isEmpty()) {
       throw Refusals.createRefusal("a PIVOT without GROUP BY");
-    } else if (fractionColumns.getAdditionCount() > 0
-        && node instanceof ColumnReference reference
-        && names.resolveExpression(reference) instanceof TableRow row
-        && row.columns().get(0).origin() instanceof Exported column
-        && !fractionColumns.listAddedNames(column.producer()).isEmpty()) {
-      throw Refusals.createRefusal(
-          "the table '" + reference.getName() + "', which is also read as a struct");
-    } else if (node instanceof Select select
-        && select.from().source() instanceof JoinedTables
-        && !fractionColumns.listAddedNames(select.from(), "").isEmpty()
-        && !select.findOwnNodes(PositionalReference.class).isEmpty()) {
-      throw Refusals.createRefusal("a join whose columns are read by position");
     }
   }
 
@@ -193,9 +165,7 @@ public final class ExactArithmeticRule implements NodeMapper {
     Star result = replaceChildren(star);
     for (String name :
         from == null ? List.<String>of() : fractionColumns.listAddedNames(from, star.tableName())) {
-      if (star.selector() != null) {
-        throw Refusals.createRefusal("a subquery that COLUMNS reads");
-      }
+
       result = result.withExclusion(name);
     }
     return result;

@@ -1,8 +1,11 @@
 package dev.stagewrite.sql.arithmetic;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.analysis.FunctionCatalog;
+import dev.stagewrite.sql.analysis.FunctionRules;
 import dev.stagewrite.sql.arithmetic.ColumnResolver.Producer;
 import dev.stagewrite.sql.arithmetic.Origin.Computed;
 import dev.stagewrite.sql.arithmetic.Origin.Exported;
@@ -59,6 +62,10 @@ final class NameResolver {
   private final AnalysisContext context;
   private final TypeResolver types;
   private final ColumnResolver columns;
+  private final StarExpander stars;
+  private final IdentityHashMap<Select, Scope> scopesBySelect = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlExpression, Optional<Resolution>> resolutions =
+      new IdentityHashMap<>();
   private final IdentityHashMap<SqlExpression, Scope> scopes = new IdentityHashMap<>();
   private final IdentityHashMap<SqlExpression, Origin> origins = new IdentityHashMap<>();
   private final IdentityHashMap<Origin, Lambda> lambdasByParameter = new IdentityHashMap<>();
@@ -72,13 +79,13 @@ final class NameResolver {
       @Nullable Scope outer,
       @Nullable Select select,
       Supplier<List<NamedColumn>> columns,
-      List<Item> aliases,
+      Supplier<List<Item>> aliases,
       @Nullable List<Call> havingCalls) {
     Scope createChild(@Nullable Select owner, Supplier<List<NamedColumn>> childColumns) {
-      return new Scope(this, owner, childColumns, List.of(), null);
+      return new Scope(this, owner, childColumns, List::of, null);
     }
 
-    Scope withAliases(List<Item> items, @Nullable List<Call> calls) {
+    Scope withAliases(Supplier<List<Item>> items, @Nullable List<Call> calls) {
       return new Scope(outer, select, columns, items, calls);
     }
   }
@@ -87,11 +94,29 @@ final class NameResolver {
     this.context = context;
     types = new TypeResolver(context.getEngine(), this);
     columns = new ColumnResolver(context, this, types);
-    visitQuery(context.getQuery(), new Scope(null, null, List::of, List.of(), null), Map.of());
+    stars = new StarExpander(context, this);
+    visitQuery(context.getQuery(), new Scope(null, null, List::of, List::of, null), Map.of());
   }
 
   TypeResolver getTypes() {
     return types;
+  }
+
+  StarExpander getStars() {
+    return stars;
+  }
+
+  /** Returns the columns of the FROM clause of {@code select}, and then those of each outer one. */
+  Stream<List<NamedColumn>> streamScopes(Select select) {
+    return Stream.iterate(scopesBySelect.get(select), Objects::nonNull, Scope::outer)
+        .map(scope -> scope.columns().get());
+  }
+
+  /** Returns whether {@code select} can read a name of another query. */
+  boolean hasOuterNames(Select select) {
+    return Stream.iterate(
+            requireNonNull(scopesBySelect.get(select)).outer(), Objects::nonNull, Scope::outer)
+        .anyMatch(scope -> scope.select() != null || !scope.columns().get().isEmpty());
   }
 
   ColumnResolver getColumns() {
@@ -126,16 +151,20 @@ final class NameResolver {
     Scope scope =
         outer
             .createChild(select, () -> columns.listColumns(select.from()))
-            .withAliases(items, null);
+            .withAliases(() -> stars.expandItems(select), null);
+    scopesBySelect.put(select, scope);
     for (int index = 0; index < items.size(); index++) {
+      int itemCount = index;
       visitNode(
-          items.get(index).expression(), scope.withAliases(items.subList(0, index), null), ctes);
+          items.get(index).expression(),
+          scope.withAliases(() -> stars.expandItems(select, itemCount), null),
+          ctes);
     }
     Stream.concat(Stream.of(select.where(), select.qualify()), select.groupBy().keys().stream())
         .filter(Objects::nonNull)
         .forEach(expression -> visitNode(expression, scope, ctes));
     if (select.having() != null) {
-      visitNode(select.having(), scope.withAliases(items, List.of()), ctes);
+      visitNode(select.having(), scope.withAliases(scope.aliases(), List.of()), ctes);
     }
     return scope;
   }
@@ -185,7 +214,9 @@ final class NameResolver {
     for (SqlNode child : node.listChildren()) {
       if (node instanceof Call call
           && child instanceof Lambda lambda
-          && (lambda.hasKeyword() || LAMBDA_FUNCTION_PATTERN.matcher(call.getName()).matches())) {
+          && (lambda.hasKeyword()
+              || (LAMBDA_FUNCTION_PATTERN.matcher(call.getName()).matches()
+                  && !lambda.equals(call.getOperand(0))))) {
         List<NamedColumn> parameters = createParameters(call, lambda);
         visitNode(lambda, inner.createChild(scope.select(), () -> parameters), ctes);
       } else if (!(child instanceof FromItem)) {
@@ -231,7 +262,10 @@ final class NameResolver {
   Origin resolveExpression(SqlExpression expression) {
     Origin origin = origins.get(expression);
     if (origin == null) {
-      origin = findOrigin(expression).orElseGet(() -> new Computed(expression));
+      origin =
+          findResolution(expression)
+              .map(Resolution::origin)
+              .orElseGet(() -> new Computed(expression));
       origins.put(expression, origin);
     }
     return origin;
@@ -249,50 +283,78 @@ final class NameResolver {
     return expressions.stream().map(this::resolveTerm).toList();
   }
 
-  private Optional<Origin> findOrigin(SqlExpression expression) {
+  /** Returns the meaning of {@code expression} if it is a name or a position that has one. */
+  Optional<Resolution> findResolution(SqlExpression expression) {
+    if (!resolutions.containsKey(expression)) {
+      resolutions.put(expression, computeResolution(expression));
+    }
+    return requireNonNull(resolutions.get(expression));
+  }
+
+  /** Returns a new reference that means the fields {@code fieldNames} of {@code column}. */
+  ColumnReference createReference(NamedColumn column, List<String> fieldNames) {
+    List<String> path =
+        new ArrayList<>(((ColumnReference) column.toTerm().requireExpression()).path());
+    path.addAll(fieldNames);
+    ColumnReference reference = new ColumnReference(List.copyOf(path));
+    resolutions.put(reference, Optional.of(selectFields(column, fieldNames)));
+    return reference;
+  }
+
+  private Optional<Resolution> computeResolution(SqlExpression expression) {
     Scope scope = scopes.get(expression);
     if (scope != null && expression instanceof PositionalReference reference) {
       return scope.columns().get().stream()
+          .filter(column -> column.joinedSources().isEmpty())
           .skip(reference.position() - 1)
           .findFirst()
-          .map(NamedColumn::origin);
+          .map(column -> selectFields(column, List.of()));
     }
     return expression instanceof ColumnReference reference
         ? findName(scope, reference.path(), /* isInnermost= */ true)
         : Optional.empty();
   }
 
-  private Optional<Origin> findName(@Nullable Scope scope, List<String> path, boolean isInnermost) {
+  private Optional<Resolution> findName(
+      @Nullable Scope scope, List<String> path, boolean isInnermost) {
     if (scope == null) {
       return Optional.empty();
     }
-    Optional<Origin> column = findColumn(scope.columns().get(), path);
+    Optional<Resolution> column =
+        findColumn(scope.columns().get(), path).map(found -> preferTable(scope, path, found));
+    if (column.isPresent() && !column.get().fieldNames().isEmpty()) {
+      // If the column x has no field y, x.y can be a column of an outer table.
+      Optional<Resolution> outer = findName(scope.outer(), path, /* isInnermost= */ false);
+      return outer.isPresent() && !types.hasType(column.get().origin()) ? outer : column;
+    }
+    if (column.isPresent() && scope.havingCalls() == null) {
+      return column;
+    }
     // An inner scope could capture the names in a copy of the alias's expression.
-    Optional<Origin> alias =
-        findAlias(scope.aliases(), path).map(found -> isInnermost ? found : toOpaque(found));
-    if (alias.isPresent() && (column.isEmpty() || isUngroupedInHaving(scope, column.get()))) {
+    Optional<Resolution> alias =
+        findAlias(scope.aliases().get(), path)
+            .map(found -> isInnermost ? found : found.withOrigin(toOpaque(found.origin())));
+    if (alias.isPresent()
+        && (column.isEmpty() || isUngroupedInHaving(scope, column.get().origin()))) {
       return alias;
     }
-    return column.or(
-        () ->
-            findName(scope.outer(), path, /* isInnermost= */ false)
-                .map(found -> capturesFraction(scope, found) ? toOpaque(found) : found));
+    return column.or(() -> findName(scope.outer(), path, /* isInnermost= */ false));
+  }
+
+  /** In {@code t.x}, a table of the lambda's own SELECT precedes its parameter {@code t}. */
+  private Resolution preferTable(Scope scope, List<String> path, Resolution found) {
+    NamedColumn column = found.column();
+    Scope selectScope = scopesBySelect.get(scope.select());
+    return column == null || !column.sources().isEmpty() || selectScope == null
+        ? found
+        : findColumn(selectScope.columns().get(), path)
+            .filter(other -> other.fieldNames().size() < found.fieldNames().size())
+            .filter(other -> other.column() != null)
+            .orElse(found);
   }
 
   private Origin toOpaque(Origin origin) {
     return new Opaque(() -> types.getType(origin), List.of(origin));
-  }
-
-  /** Returns whether {@code scope} reads the CTE of the column {@code outer} by the same name. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean capturesFraction(Scope scope, Origin outer) {
-    return outer instanceof Exported exported
-        && scope.columns().get().stream()
-            .anyMatch(
-                column ->
-                    column.origin() instanceof Exported inner
-                        && inner.producer() == exported.producer()
-                        && inner.tableName().equalsIgnoreCase(exported.tableName()));
   }
 
   private boolean isUngroupedInHaving(Scope scope, Origin column) {
@@ -301,35 +363,39 @@ final class NameResolver {
         && findGroupKey(scope.select(), column).isEmpty();
   }
 
-  private Optional<Origin> findColumn(List<NamedColumn> candidates, List<String> path) {
+  private Optional<Resolution> findColumn(List<NamedColumn> candidates, List<String> path) {
     for (int index = Math.min(MAXIMUM_QUALIFIER_COUNT, path.size() - 1); index >= 0; index--) {
       Optional<NamedColumn> column =
           columns.findColumn(candidates, index == 0 ? "" : path.get(index - 1), path.get(index));
       if (column.isPresent()
           && (index < 2 || path.get(index - 2).matches("(?i)main|memory|temp"))) {
-        return Optional.of(
-            selectFields(column.get().origin(), path.subList(index + 1, path.size())));
+        return Optional.of(selectFields(column.get(), path.subList(index + 1, path.size())));
       }
     }
     List<NamedColumn> row = NamedColumn.selectColumns(candidates, path.get(0));
-    return path.size() > 1 || row.isEmpty() ? Optional.empty() : Optional.of(new TableRow(row));
+    return path.size() > 1 || row.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Resolution(new TableRow(row), null, List.of(), null));
   }
 
-  private Optional<Origin> findAlias(List<Item> items, List<String> path) {
-    int index = path.size() > 1 && path.get(0).equalsIgnoreCase("alias") ? 1 : 0;
+  private Optional<Resolution> findAlias(List<Item> items, List<String> path) {
+    boolean mayBeAlias =
+        path.size() == 1 || (path.size() == 2 && path.get(0).equalsIgnoreCase("alias"));
     return items.stream()
-        .filter(item -> item.alias().equalsIgnoreCase(path.get(index)))
+        .filter(item -> mayBeAlias && item.alias().equalsIgnoreCase(path.get(path.size() - 1)))
         .reduce((first, second) -> second)
-        .map(
-            item ->
-                selectFields(
-                    resolveExpression(item.expression()), path.subList(index + 1, path.size())));
+        .map(item -> new Resolution(resolveExpression(item.expression()), null, List.of(), item));
   }
 
-  private Origin selectFields(Origin struct, List<String> fieldNames) {
-    return fieldNames.isEmpty()
-        ? struct
-        : new Opaque(() -> types.getFieldType(struct, fieldNames), List.of(struct));
+  private Resolution selectFields(NamedColumn column, List<String> fieldNames) {
+    Origin struct = column.origin();
+    return new Resolution(
+        fieldNames.isEmpty()
+            ? struct
+            : new Opaque(() -> types.getFieldType(struct, fieldNames), List.of(struct)),
+        column,
+        fieldNames,
+        null);
   }
 
   /** The key at {@code index} of {@link #listGroupKeys} of {@code select}. */
@@ -359,7 +425,7 @@ final class NameResolver {
       if (key == origin
           || (key instanceof Computed first
               && origin instanceof Computed second
-              && Expressions.isSameExpression(first.expression(), second.expression()))) {
+              && Expressions.isEqualExpression(first.expression(), second.expression()))) {
         return Optional.of(new GroupKey(select, index));
       }
     }
@@ -402,13 +468,7 @@ final class NameResolver {
   }
 
   private boolean isAggregate(Call call) {
-    return call.hasName(
-            "wavg",
-            "weighted_avg",
-            "geomean",
-            "geometric_mean",
-            "json_group_array",
-            "json_group_object")
+    return FunctionRules.AGGREGATE_MACROS.contains(call.getName())
         || FunctionCatalog.listAggregateNames(context.getEngine()).contains(call.getName());
   }
 }

@@ -44,11 +44,16 @@ final class QuotientAnalyzer {
 
   private static final Pattern SOURCE_PATTERN = Pattern.compile("/|" + SOURCE_FUNCTIONS);
 
+  /** Matches the calls whose formulas evaluate each operand once. */
+  private static final Pattern SINGLE_USE_PATTERN =
+      Pattern.compile(
+          "//|divide|%|mod|round|round_even|roundbankers|trunc|floor|ceil|ceiling|nullif|fdiv");
+
   /** DuckDB reads a literal with an exponent as a DOUBLE. */
   private static final Pattern NUMBER_PATTERN = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)");
 
   private static final String CONTAINERS =
-      "a list, struct, lambda, PIVOT, COLUMNS or alias of an outer query";
+      "a list, struct, lambda, PIVOT or alias of an outer query";
 
   private final AnalysisContext context;
   private final NameResolver names;
@@ -73,25 +78,30 @@ final class QuotientAnalyzer {
   /** Returns the formula of {@code origin} if it is a quotient, or a container of one. */
   Optional<Formula> findQuotient(Origin origin) {
     if (!quotients.containsKey(origin)) {
-      quotients.put(origin, analyzeOrigin(origin).map(formula -> readGroupKey(origin, formula)));
+      quotients.put(
+          origin, analyzeOrigin(origin).flatMap(formula -> readGroupKey(origin, formula)));
     }
     return requireNonNull(quotients.get(origin));
   }
 
   /** The operands of a GROUP BY key cannot be read after grouping, so its fraction is a key too. */
-  private Formula readGroupKey(Origin origin, Formula formula) {
-    if (origin instanceof Computed computed && !Expressions.readsColumn(computed.expression())) {
-      return formula;
+  private Optional<Formula> readGroupKey(Origin origin, Formula formula) {
+    NameResolver.GroupKey key = names.findGroupKey(origin).orElse(null);
+    if (key == null) {
+      return Optional.of(formula);
     }
-    return names
-        .findGroupKey(origin)
-        .<Formula>map(
-            key ->
-                new Operand(
-                    () -> fractionColumns.addGroupKey(key, formula.toFraction()),
-                    true,
-                    formula.domain()))
-        .orElse(formula);
+    return isVolatile(origin)
+        ? Optional.empty()
+        : Optional.of(
+            new Operand(
+                () -> fractionColumns.addGroupKey(key, formula.toFraction()),
+                true,
+                formula.domain()));
+  }
+
+  /** A second evaluation of such a value would give another one, so a formula cannot repeat it. */
+  private static boolean isVolatile(Origin origin) {
+    return origin instanceof Computed computed && Expressions.isVolatile(computed.expression());
   }
 
   /** Returns the formula of {@code term} unless it has a floating-point input or is no number. */
@@ -193,15 +203,9 @@ final class QuotientAnalyzer {
 
   /** Returns the domain of {@code column} if it is a quotient. */
   private Optional<Domain> findDomain(OutputColumn column) {
-    // A second evaluation of random() would give the fraction of another value.
+
     return findOperands(column.listTerms())
-        .filter(
-            formulas ->
-                column.listOrigins().stream()
-                    .noneMatch(
-                        origin ->
-                            origin instanceof Computed computed
-                                && Expressions.isVolatile(computed.expression())))
+        .filter(formulas -> column.listOrigins().stream().noneMatch(QuotientAnalyzer::isVolatile))
         .map(
             formulas ->
                 column.recursiveBranches().get().isEmpty()
@@ -300,6 +304,9 @@ final class QuotientAnalyzer {
   }
 
   private Optional<Formula> analyzeNumericCall(Call call) {
+    if (!SINGLE_USE_PATTERN.matcher(call.getName()).matches() && Expressions.isVolatile(call)) {
+      return Optional.empty();
+    }
     return switch (call.getName()) {
       case "//", "divide" -> analyzeOperator(call, Opcode.STRICT_DIVIDE);
       case "%", "mod" -> analyzeOperator(call, Opcode.REMAINDER);

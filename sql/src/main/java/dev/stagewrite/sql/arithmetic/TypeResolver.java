@@ -15,6 +15,7 @@ import dev.stagewrite.sql.arithmetic.Origin.Merged;
 import dev.stagewrite.sql.arithmetic.Origin.Opaque;
 import dev.stagewrite.sql.arithmetic.Origin.TableRow;
 import dev.stagewrite.sql.syntax.FromItem;
+import dev.stagewrite.sql.syntax.InvalidInputs;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.NodeMapper;
 import dev.stagewrite.sql.syntax.Query;
@@ -28,6 +29,7 @@ import dev.stagewrite.sql.syntax.SqlExpression.Subquery;
 import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import dev.stagewrite.sql.syntax.TableSource;
+import dev.stagewrite.sql.syntax.TableSource.DerivedTable;
 import dev.stagewrite.sql.syntax.TableSource.NamedTable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,6 +84,11 @@ final class TypeResolver {
       typesByOrigin.put(origin, type);
     }
     return type;
+  }
+
+  /** Returns false for a value that DuckDB cannot bind, such as a field that its struct lacks. */
+  boolean hasType(Origin origin) {
+    return InvalidInputs.tryCompute(() -> getType(origin)).isPresent();
   }
 
   private SqlType computeType(Origin origin) {
@@ -142,15 +149,23 @@ final class TypeResolver {
     return describeSql("SELECT result.* FROM " + ROW_TABLE_NAME + ", (" + sql + ") result", row);
   }
 
-  /** Returns the columns of {@code item} over a table with {@code tableName} and {@code input}. */
-  List<Column> describeStars(Item item, String tableName, List<NamedColumn> input) {
-    return describeQuery(
-        new Query(new Select(List.of(item), ROW_TABLE.withAlias(tableName))), input);
+  /**
+   * Returns the names that {@code item} gives its columns, over a table with {@code columnNames}.
+   */
+  List<String> listStarNames(Item item, List<String> columnNames) {
+    return describeSql(
+            SyntaxPrinter.formatQuery(engine, new Query(new Select(List.of(item), ROW_TABLE))),
+            columnNames.stream().map(name -> new Column(name, SqlType.BOOLEAN)).toList())
+        .stream()
+        .map(Column::name)
+        .toList();
   }
 
   /** Returns the columns of {@code source}, which reads {@code input} as {@link #ROW_TABLE}. */
   List<Column> describeTable(TableSource source, List<NamedColumn> input) {
-    return describeQuery(selectAll(new FromItem(source)), input);
+    // DESCRIBE cannot follow a WITH clause, unless it is in a subquery.
+    return describeQuery(
+        selectAll(new FromItem(new DerivedTable(selectAll(new FromItem(source))))), input);
   }
 
   private List<Column> describeQuery(Query query, List<NamedColumn> input) {

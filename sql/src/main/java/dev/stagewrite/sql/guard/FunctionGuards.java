@@ -60,7 +60,9 @@ public final class FunctionGuards {
       case "arg_max_nulls_last" -> rewriteNullsLast(call, OrderKey.Direction.DESCENDING);
       // Only the other names of this function reverse the fraction for DESC.
       case "quantile" -> isDescendingAggregate(call) ? call.withName("quantile_disc") : call;
-      case "approx_quantile" -> rewriteApproximateQuantile(original, call);
+      // The maximum of other random values would be no bound.
+      case "approx_quantile" ->
+          Expressions.isVolatile(call) ? call : rewriteApproximateQuantile(original, call);
       case "count", "count_star" -> rewriteFilteredCount(call);
       case "json_merge_patch" -> rewriteMergePatch(call);
       case "regexp_matches" -> rewritePattern(call);

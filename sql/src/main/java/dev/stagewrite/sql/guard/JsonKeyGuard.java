@@ -42,7 +42,7 @@ public final class JsonKeyGuard {
         (node, bound) -> rewriteLookup(editor, node, bound.getOperand(1)));
   }
 
-  static boolean mayMisreadKey(BoundExpression bound) {
+  private static boolean mayMisreadKey(BoundExpression bound) {
     if (bound.operands().size() < 2 || !bound.isCall(LOOKUP_FUNCTIONS)) {
       return false;
     }

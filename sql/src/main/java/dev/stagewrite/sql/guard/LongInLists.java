@@ -2,13 +2,16 @@ package dev.stagewrite.sql.guard;
 
 import dev.stagewrite.core.Json;
 import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
 import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Operation;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -26,8 +29,7 @@ public final class LongInLists {
     List<Operation> lists =
         context.findNodes(Select.class).stream()
             .flatMap(select -> Stream.ofNullable(select.where()))
-            .flatMap(condition -> condition.findNodes(Operation.class).stream())
-            .filter(LongInLists::isLongList)
+            .flatMap(LongInLists::streamLists)
             .toList();
     if (lists.isEmpty()) {
       return context;
@@ -38,6 +40,27 @@ public final class LongInLists {
         editor.rewriteTargets(Operation.class, lists, list -> rewriteList(editor, list));
     // A list can be in a lambda, or its literals can need a cast that only literals get.
     return result.getColumns().isEmpty() ? context : result;
+  }
+
+  /**
+   * A subquery's operand is computed for every row. So it must be a column, which cannot fail,
+   * unless no CASE or OR is around the list.
+   */
+  private static Stream<Operation> streamLists(SqlExpression condition) {
+    Set<SqlExpression> conjuncts =
+        Expressions.toIdentitySet(
+            condition.listConjuncts().stream()
+                .map(
+                    term ->
+                        term.isOperation(OperationType.OPERATOR_NOT)
+                            ? ((Operation) term).operands().get(0)
+                            : term));
+    return condition.findNodes(Operation.class).stream()
+        .filter(
+            list ->
+                isLongList(list)
+                    && (conjuncts.contains(list)
+                        || list.operands().get(0) instanceof ColumnReference));
   }
 
   private static boolean isLongList(Operation operation) {

@@ -5,6 +5,7 @@ import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.Cte;
 import dev.stagewrite.sql.syntax.Item;
+import dev.stagewrite.sql.syntax.Modifier;
 import dev.stagewrite.sql.syntax.Modifier.DistinctOn;
 import dev.stagewrite.sql.syntax.Modifier.OrderBy;
 import dev.stagewrite.sql.syntax.NodeMapper;
@@ -17,14 +18,18 @@ import dev.stagewrite.sql.syntax.SqlExpression.Collate;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.PositionalReference;
+import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.TableSource.DerivedTable;
 import dev.stagewrite.sql.syntax.TableSource.JoinedTables;
 import dev.stagewrite.sql.syntax.TableSource.NamedTable;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Rewrites clauses of a query. */
@@ -139,36 +144,66 @@ public final class QueryGuards {
                     .filter(distinct -> distinct.keys().isEmpty())
                     .isPresent()
                 && hasUnnest(query),
-        query -> {
-          NodeMapper keyMapper =
-              key -> toResultColumn(context, (SqlExpression) key, (Select) query.body());
-          return editor
-              .createQuery("FROM \"$1\"", new Query(query.body()))
-              .withCtes(query.ctes())
-              .withModifiers(
-                  query.modifiers().stream()
-                      .map(
-                          modifier ->
-                              modifier instanceof OrderBy
-                                  ? keyMapper.replaceChildren(modifier)
-                                  : modifier)
-                      .toList());
-        });
+        query -> wrapDistinctUnnest(editor, query));
   }
 
-  /** Returns a reference to the column of {@code select} that computes {@code key}, if any does. */
-  private static SqlExpression toResultColumn(
-      AnalysisContext context, SqlExpression key, Select select) {
-    String name = Expressions.getColumnName(key);
-    String keyText = context.formatExpression(key);
-    for (Item item : select.items()) {
-      String text = context.formatExpression(item.expression());
-      if (item.isReferencedBy(key)) {
-        return key;
-      } else if (text.equalsIgnoreCase(keyText) && (name.isEmpty() || !item.alias().isEmpty())) {
-        name = item.alias().isEmpty() ? text : item.alias();
-      }
-    }
-    return name.isEmpty() ? key : new ColumnReference(name);
+  /**
+   * The subquery computes each sort key that reads the FROM clause, unless it already selects it.
+   */
+  private static Query wrapDistinctUnnest(QueryEditor editor, Query query) {
+    Select select = (Select) query.body();
+    List<Item> items = new ArrayList<>(select.items());
+    List<ColumnReference> addedColumns = new ArrayList<>();
+    NodeMapper keyMapper =
+        node -> {
+          SqlExpression key = (SqlExpression) node;
+          Optional<String> name = findColumnName(select, key);
+          if (name.isPresent() || !readsFromClause(key)) {
+            return name.<SqlExpression>map(ColumnReference::new).orElse(key);
+          }
+          ColumnReference column = new ColumnReference("stagewrite_sort_" + addedColumns.size());
+          addedColumns.add(column);
+          items.add(new Item(column.getName(), key));
+          return column;
+        };
+    List<Modifier> modifiers =
+        query.modifiers().stream()
+            .map(
+                modifier ->
+                    modifier instanceof OrderBy ? keyMapper.replaceChildren(modifier) : modifier)
+            .toList();
+    Star star = new Star("", false, null, addedColumns, List.of(), List.of());
+    return editor
+        .createQuery("SELECT $2 FROM \"$1\"", new Query(select.withItems(items)), star)
+        .withCtes(query.ctes())
+        .withModifiers(modifiers);
+  }
+
+  /** A column of the FROM clause is qualified, and an aggregate can have none. */
+  private static boolean readsFromClause(SqlExpression key) {
+    return key.hasNode(ColumnReference.class, column -> column.path().size() > 1)
+        || (key.hasNode(Call.class) && !Expressions.readsColumn(key));
+  }
+
+  /** Returns the name of the select item that computes {@code key}, unless another has it too. */
+  private static Optional<String> findColumnName(Select select, SqlExpression key) {
+    List<String> columnNames =
+        select.items().stream()
+            .map(
+                item ->
+                    item.alias().isEmpty()
+                        ? Expressions.getColumnName(item.expression())
+                        : item.alias())
+            .toList();
+    return IntStream.range(0, columnNames.size())
+        .filter(
+            index ->
+                readsFromClause(key)
+                    && Expressions.isEqualExpression(select.items().get(index).expression(), key))
+        .mapToObj(columnNames::get)
+        .filter(
+            name ->
+                !name.isEmpty() && columnNames.stream().filter(name::equalsIgnoreCase).count() == 1)
+        .findFirst();
   }
 }

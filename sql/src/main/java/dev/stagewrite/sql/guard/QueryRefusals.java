@@ -50,7 +50,7 @@ public final class QueryRefusals {
     if (FunctionGuards.isDescendingAggregate(call)
         && call.hasName("quantile", "quantile_cont", "quantile_disc")
         && call.arguments().size() == 2
-        && !Expressions.isSameExpression(
+        && !Expressions.isEqualExpression(
             call.orderKeys().get(0).expression(), call.getOperand(0))) {
       throw StagewriteException.ofInvalidInput(
           "DuckDB reverses %s(x, q ORDER BY y DESC) although y is not x; remove the ORDER BY, or repeat x in it",

@@ -5,6 +5,7 @@ import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.FromItem;
+import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.NodeMapper;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
@@ -16,13 +17,16 @@ import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.PositionalReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import dev.stagewrite.sql.syntax.SqlNode;
+import dev.stagewrite.sql.syntax.TableSource.DerivedTable;
 import dev.stagewrite.sql.syntax.TableSource.JoinedTables;
 import dev.stagewrite.sql.syntax.TableSource.NoTable;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Replaces a table of a FROM clause by a subquery, for samples and for {@code count(t.*)}. */
 public final class TableGuards {
@@ -30,6 +34,58 @@ public final class TableGuards {
       Set.of(JoinedTables.Kind.LEFT, JoinedTables.Kind.RIGHT, JoinedTables.Kind.FULL);
 
   private TableGuards() {}
+
+  /**
+   * After a semi-join or anti-join, DuckDB hides every table that has the name of a table on its
+   * right side. The columns of the left side would then bind to an outer query.
+   */
+  public static AnalysisContext rewriteFilterAliases(AnalysisContext context) {
+    List<FromItem> targets = new ArrayList<>();
+    for (JoinedTables join : context.findNodes(JoinedTables.class)) {
+      if (join.kind() == JoinedTables.Kind.SEMI || join.kind() == JoinedTables.Kind.ANTI) {
+        join.right().listTables().stream()
+            .filter(table -> hasLeftName(join, table.getName()))
+            .forEach(targets::add);
+      }
+    }
+    AtomicInteger aliasCount = new AtomicInteger();
+    return new QueryEditor(context)
+        .rewriteTargets(
+            FromItem.class,
+            targets,
+            table ->
+                // The only column of a table function is named by its alias.
+                new FromItem(
+                        new DerivedTable(
+                            new Query(new Select(List.of(new Item(new Star())), table))))
+                    .withAlias("stagewrite_filter_" + aliasCount.getAndIncrement()));
+  }
+
+  /**
+   * Returns whether the left side of {@code join} has a table {@code name}, and refuses an
+   * ambiguous use of it.
+   */
+  private static boolean hasLeftName(JoinedTables join, String name) {
+    if (name.isEmpty()
+        || join.left().listTables().stream()
+            .noneMatch(table -> table.getName().equalsIgnoreCase(name))) {
+      return false;
+    }
+    if (Stream.concat(
+            Stream.ofNullable(join.condition()),
+            Stream.of(join.right()).filter(side -> side.source() instanceof JoinedTables))
+        .anyMatch(
+            part ->
+                part.hasNode(
+                    ColumnReference.class,
+                    column ->
+                        column.path().size() > 1 && column.path().get(0).equalsIgnoreCase(name)))) {
+      throw StagewriteException.ofInvalidInput(
+          "Both sides of a %s JOIN have a table named '%s'. Give them different aliases",
+          join.kind(), name);
+    }
+    return true;
+  }
 
   /** DuckDB's reservoir favours early rows if it is small, or if its input has small chunks. */
   public static AnalysisContext rewriteSamples(AnalysisContext context) {
@@ -96,8 +152,7 @@ public final class TableGuards {
     Supplier<StagewriteException> refusal =
         () ->
             StagewriteException.ofInvalidInput(
-                "In this query, DuckDB's count(%s.*) omits rows whose columns are all NULL; count a column that is never NULL",
-                name);
+                "In this query, DuckDB's count(table.*) omits rows whose columns are all NULL; count a column that is never NULL");
     Select select = (Select) query.body();
     FromItem table =
         select.from().listTables().stream()

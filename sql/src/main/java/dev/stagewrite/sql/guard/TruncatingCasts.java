@@ -104,7 +104,7 @@ public final class TruncatingCasts {
         .toList();
   }
 
-  static boolean needsTruncation(BoundExpression bound) {
+  private static boolean needsTruncation(BoundExpression bound) {
     return bound.isCast()
         && !bound.getOperand(0).type().hasId("TIMESTAMP_NS")
         && !formatOperand(bound).equals("$1");

@@ -48,14 +48,6 @@ public final class TypedGuards {
 
   private TypedGuards() {}
 
-  static boolean mayBeDefective(BoundExpression bound) {
-    return isIntervalExtreme(bound)
-        || isCompoundShift(bound)
-        || mayHaveUtcOffset(bound)
-        || mayHaveExponent(bound)
-        || isInvertedWrongly(bound);
-  }
-
   /**
    * Maps the expressions whose bound form satisfies {@code isDefective} to that form. The binder
    * evaluates the constant arguments of a call, so each such argument that satisfies {@code

@@ -10,10 +10,13 @@ import static dev.stagewrite.sql.analysis.OrderSensitiveAggregate.STRING_MACRO;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.EngineSettings;
 import dev.stagewrite.engine.RowOrdinals;
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.analysis.OrderSensitiveAggregate;
 import dev.stagewrite.sql.rewrite.QueryEditor;
+import dev.stagewrite.sql.statement.SqlLexer;
+import dev.stagewrite.sql.statement.Token;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.NodeMapper;
 import dev.stagewrite.sql.syntax.OrderKey;
@@ -28,7 +31,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /**
  * Keeps the order of rows inside the aggregates that follow it. DuckDB merges the states of several
@@ -37,13 +39,6 @@ import java.util.regex.Pattern;
  * or spill in order. This is the last rewrite of the SQL that an engine runs.
  */
 public final class AggregateOrderGuard {
-  /** Spares most texts the parser. A comment can precede the parenthesis or ON. */
-  private static final Pattern READER_PATTERN =
-      Pattern.compile(
-          "(?i)\\b(array|"
-              + String.join("|", OrderSensitiveAggregate.NAMES)
-              + ")\"?\\s*(\\(|/\\*|--)|\\bDISTINCT\\s*(ON\\b|/\\*|--)");
-
   private static final String ROW_NUMBER = RowOrdinals.SEQUENCE_NUMBER_SQL;
 
   /**
@@ -63,7 +58,23 @@ public final class AggregateOrderGuard {
 
   /** Returns {@code settings} with one thread if {@code sql} may have such an aggregate. */
   public static EngineSettings limitThreads(EngineSettings settings, String sql) {
-    return READER_PATTERN.matcher(sql).find() ? settings.withThreadCount(1) : settings;
+    return mayReadOrder(sql) ? settings.withThreadCount(1) : settings;
+  }
+
+  /** It reads tokens, because the parser needs an engine, whose thread count is then fixed. */
+  private static boolean mayReadOrder(String sql) {
+    List<Token> tokens = SqlLexer.listTokens(sql);
+    for (int index = 1; index < tokens.size(); index++) {
+      Token previous = tokens.get(index - 1);
+      if ((previous.matches("DISTINCT") && tokens.get(index).matches("ON"))
+          || (tokens.get(index).matches("(")
+              && (previous.matches("ARRAY")
+                  || OrderSensitiveAggregate.NAMES.contains(
+                      SqlTypes.foldName(previous.getName()))))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -71,7 +82,7 @@ public final class AggregateOrderGuard {
    * no DISTINCT ON without ORDER BY.
    */
   public static String rewriteSql(Engine engine, String sql) {
-    if (!READER_PATTERN.matcher(sql).find()) {
+    if (!mayReadOrder(sql)) {
       return sql;
     }
 

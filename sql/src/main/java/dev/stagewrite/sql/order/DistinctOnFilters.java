@@ -58,6 +58,6 @@ public final class DistinctOnFilters {
             .allMatch(
                 item ->
                     keys.stream()
-                        .anyMatch(key -> Expressions.isSameExpression(item.expression(), key)));
+                        .anyMatch(key -> Expressions.isEqualExpression(item.expression(), key)));
   }
 }

@@ -3,6 +3,7 @@ package dev.stagewrite.sql.pipeline;
 import static dev.stagewrite.sql.rewrite.RewriteRule.ofCheck;
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
@@ -12,10 +13,11 @@ import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.arithmetic.CommonTypeRule;
 import dev.stagewrite.sql.arithmetic.DecimalQuantileRule;
 import dev.stagewrite.sql.arithmetic.ExactArithmeticRule;
+import dev.stagewrite.sql.arithmetic.NameQualifier;
 import dev.stagewrite.sql.arithmetic.NumericStringRule;
+import dev.stagewrite.sql.arithmetic.QualifyAliases;
 import dev.stagewrite.sql.guard.CalendarGuards;
 import dev.stagewrite.sql.guard.ChainedCalls;
-import dev.stagewrite.sql.guard.ColumnsExpander;
 import dev.stagewrite.sql.guard.CorrelatedValueGuard;
 import dev.stagewrite.sql.guard.FunctionGuards;
 import dev.stagewrite.sql.guard.GroupingGuards;
@@ -43,11 +45,14 @@ import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.rewrite.RewriteRule;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Select;
+import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import dev.stagewrite.sql.syntax.TableSource.Show;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Applies the rewrite rules to the SQL of a job, check, condition, local query or rerun. */
 public final class RewritePipeline {
@@ -58,30 +63,30 @@ public final class RewritePipeline {
   private static final RewriteRule VALID_QUERY =
       ofCheck("valid_query", context -> context.getPlan().requireValid());
 
-  /**
-   * The rules, in the order in which they apply. A rule is after each rule whose result it must
-   * see, so one pass is enough.
-   */
-  public static final List<RewriteRule> RULES =
+  /** The rules that see the user's names, because they decide how the query binds. */
+  private static final List<RewriteRule> BINDING_RULES =
       List.of(
           // The parser's defects are visible only in the text that the user wrote.
           ofCheck("parser_refusals", ParserRefusals::checkText),
           new RewriteRule("described_queries", RewritePipeline::rewriteDescribedQueries),
           // DuckDB can bind a chained call to another column, of any type.
           new RewriteRule("chained_calls", ChainedCalls::rewriteQuery, (before, after) -> true),
+          new RewriteRule(
+              "filter_aliases", TableGuards::rewriteFilterAliases, (before, after) -> true),
+          QualifyAliases.RULE,
           LONG_IN_LISTS,
           new RewriteRule("nanosecond_overloads", NanosecondOverloads::rewriteQuery),
           VALID_QUERY,
           new RewriteRule("array_orders", QueryGuards::rewriteArrayOrders),
-          new RewriteRule(
-              "columns_expansion",
-              context ->
-                  ColumnsExpander.rewriteQuery(
-                      context, node -> ExactArithmeticRule.needsExpansion(context, node))),
+          // These find defects of the binder, which the qualified form would repeat.
           ofCheck("query_refusals", QueryRefusals::checkQuery),
+          ofCheck("struct_unnest_refusals", StructUnnestRefusals::checkQuery));
+
+  /** The rules that see the result of {@link NameQualifier}. */
+  private static final List<RewriteRule> QUALIFIED_RULES =
+      List.of(
           ofCheck("plan_refusals", PlanRefusals::checkQuery),
           ofCheck("rare_type_refusals", RareTypeRefusals::checkQuery),
-          ofCheck("struct_unnest_refusals", StructUnnestRefusals::checkQuery),
           new RewriteRule("grouping_keys", GroupingGuards::rewriteQuery),
           NumericStringRule.RULE,
           DecimalQuantileRule.RULE,
@@ -115,10 +120,57 @@ public final class RewritePipeline {
           OrderRefusals.SIGNED_ZEROS,
           ofCheck("remaining_defects", TypedGuards::refuseRemainingDefects));
 
+  /**
+   * The rules, in the order in which they apply. A rule is after each rule whose result it must
+   * see, so one pass is enough.
+   */
+  public static final List<RewriteRule> RULES =
+      Stream.concat(BINDING_RULES.stream(), QUALIFIED_RULES.stream()).toList();
+
+  /** The rules that add a column, or copy a name to another clause. The others edit in place. */
+  private static final Set<String> SCOPE_RULE_NAMES =
+      Set.of(
+          "exact_arithmetic",
+          "correlated_values",
+          "outer_row_counts",
+          "outer_asof_joins",
+          "distinct_unnests");
+
   private RewritePipeline() {}
 
+  /** Applies the rules. A query that none changes keeps its text. */
   public static AnalysisContext rewriteQuery(AnalysisContext context) {
-    return RewriteRule.applyRules(RULES, context);
+    AnalysisContext bound = RewriteRule.applyRules(BINDING_RULES, context);
+    if (!mayNeedRule(bound)) {
+      return bound;
+    }
+    Optional<AnalysisContext> qualified = NameQualifier.qualifyNames(bound);
+    if (qualified.isEmpty() && needsQualifiedNames(bound)) {
+
+      throw StagewriteException.ofInvalidInput(
+          "Unsupported SQL: the query needs a rewrite rule (see docs/engine.md), but the meaning of its names cannot be verified. Name its tables directly, qualify its columns, and write out its stars");
+    }
+    AnalysisContext input = qualified.orElse(bound);
+    AnalysisContext result = RewriteRule.applyRules(QUALIFIED_RULES, input);
+    return result.getSql().equals(input.getSql()) ? bound : result;
+  }
+
+  /** No rule can treat the columns of a COLUMNS separately. */
+  private static boolean needsQualifiedNames(AnalysisContext context) {
+    boolean hasColumns = context.hasNode(Star.class, Star::isColumns);
+    return (hasColumns && ExactArithmeticRule.mayHaveQuotient(context))
+        || QUALIFIED_RULES.stream()
+            .filter(rule -> hasColumns || SCOPE_RULE_NAMES.contains(rule.name()))
+            .anyMatch(rule -> rule.appliesTo(context));
+  }
+
+  /**
+   * Spares most queries the qualification. Only a quotient or COLUMNS needs it to be recognized.
+   */
+  private static boolean mayNeedRule(AnalysisContext context) {
+    return context.hasNode(Star.class, Star::isColumns)
+        || ExactArithmeticRule.mayHaveQuotient(context)
+        || QUALIFIED_RULES.stream().anyMatch(rule -> rule.appliesTo(context));
   }
 
   /** Returns the result columns of a query, to which a rule may have added decimal places. */

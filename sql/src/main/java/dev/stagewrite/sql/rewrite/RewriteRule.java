@@ -4,6 +4,9 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.analysis.Expressions;
+import dev.stagewrite.sql.syntax.InvalidInputs;
+import dev.stagewrite.sql.syntax.SqlNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -48,7 +51,9 @@ public record RewriteRule(
     List<AnalysisContext> versions = new ArrayList<>(List.of(context));
     AnalysisContext result = context;
     for (RewriteRule rule : rules) {
-      result = rule.rewriter.apply(result);
+      AnalysisContext input = result;
+      result = rule.rewriter.apply(input);
+      rule.checkVolatileCount(input, result);
       versions.add(result);
     }
     // Each description binds the query, so the versions in between get one only after a change.
@@ -59,6 +64,27 @@ public record RewriteRule(
       }
     }
     return result;
+  }
+
+  /** Two copies of a volatile call or of a sample would have different values. */
+  private void checkVolatileCount(AnalysisContext input, AnalysisContext result) {
+    if (!result.getSql().equals(input.getSql())
+        && countVolatileNodes(result) > countVolatileNodes(input)) {
+      throw StagewriteException.ofInvalidInput(
+          "Unsupported SQL: the rewrite rule '%s' (see docs/engine.md) would evaluate a sample, random() or a similar function twice. Compute it in a subquery of FROM",
+          name);
+    }
+  }
+
+  private static long countVolatileNodes(AnalysisContext context) {
+    return context.findNodes(SqlNode.class).stream().filter(Expressions::isVolatileNode).count();
+  }
+
+  /** Returns whether the rule changes or refuses the query. */
+  public boolean appliesTo(AnalysisContext context) {
+    return InvalidInputs.tryCompute(
+            () -> !rewriter.apply(context).getSql().equals(context.getSql()))
+        .orElse(true);
   }
 
   private void checkColumns(List<Column> expectedColumns, AnalysisContext result) {

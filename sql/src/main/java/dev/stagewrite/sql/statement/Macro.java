@@ -4,6 +4,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.NodeMapper;
@@ -98,26 +99,16 @@ public record Macro(
    * Returns {@code sql}, whose tree is {@code query}, without calls of the macros of {@code
    * finder}.
    */
-  public static String expandCalls(
+  static String expandCalls(
       Engine engine, String sql, Query query, Function<QualifiedName, Optional<Macro>> finder) {
-    Set<String> functionNames =
-        query.findNodes(SqlExpression.Call.class).stream()
-            .filter(call -> !call.isOperator())
-            .map(SqlExpression.Call::getName)
-            .collect(Collectors.toSet());
-    List<Token> tokens = SqlLexer.listTokens(sql);
     Set<String> keyFunctions = listKeyFunctions(query);
-    List<DottedName> names = DottedName.listNames(tokens);
+    List<DottedName> names = MacroCalls.listCalls(SqlLexer.listTokens(sql), query);
     String expanded = sql;
     // From the end, so that earlier offsets stay valid and the arguments are expanded first.
     for (int index = names.size() - 1; index >= 0; index--) {
       DottedName name = names.get(index);
       QualifiedName qualifiedName = QualifiedName.of(name.names());
-      boolean isCall =
-          name.getEndIndex() < tokens.size()
-              && tokens.get(name.getEndIndex()).matches("(")
-              && functionNames.contains(SqlTypes.foldName(qualifiedName.getName()));
-      Optional<Macro> macro = isCall ? finder.apply(qualifiedName) : Optional.empty();
+      Optional<Macro> macro = finder.apply(qualifiedName);
       if (macro.isPresent()) {
         expanded =
             macro
@@ -132,14 +123,17 @@ public record Macro(
     return expanded;
   }
 
-  /** Returns the names of the functions whose call is a whole key of a sort or a grouping. */
+  /** Returns the names of the functions in the keys of a sort or a grouping. */
   private static Set<String> listKeyFunctions(Query query) {
     return Stream.concat(
             query.findNodes(Query.class).stream().flatMap(node -> node.listSortKeys().stream()),
             query.findNodes(QueryBody.Select.class).stream()
                 .flatMap(select -> select.groupBy().keys().stream()))
-        .filter(SqlExpression.Call.class::isInstance)
-        .map(key -> ((SqlExpression.Call) key).getName())
+        .flatMap(
+            key ->
+                key.findOwnNodes(SqlExpression.Call.class).stream()
+                    .filter(call -> call.equals(key) || !Expressions.readsColumn(key)))
+        .map(SqlExpression.Call::getName)
         .collect(Collectors.toSet());
   }
 
@@ -161,9 +155,10 @@ public record Macro(
     checkLambdas(arguments, macroName);
     SqlExpression expansion = replaceParameters(arguments);
     // In parentheses alone, a column would keep its name, a key that is an integer would be a
-    // position, and IN would take the value for a list of one.
+    // position, and IN would take the value for a list of one, or a subquery for its rows.
     boolean needsCall =
         expansion instanceof SqlExpression.ColumnReference
+            || expansion instanceof SqlExpression.Subquery
             || (mayBeKey && expansion instanceof SqlExpression.Literal)
             || tokens.get(name.startIndex() - 1).matches("IN");
     return new TextEdits(sql)

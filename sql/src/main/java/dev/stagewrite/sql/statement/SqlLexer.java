@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 public final class SqlLexer {
 
   private static final String NAME_START =
-      "[A-Za-z_[^\\x00-\\x7F&&[^" + SqlParser.UNICODE_SPACE_PATTERN + "]]]";
+      "[A-Za-z_[[^\\x00-\\x7F]&&[^" + SqlParser.UNICODE_SPACE_PATTERN + "]]]";
   private static final String TAG = NAME_START + "(?:" + NAME_START + "|[0-9])*+";
   private static final Pattern SPACE_PATTERN =
       Pattern.compile("(?:\\s|" + SqlParser.UNICODE_SPACE_PATTERN + ")++|--[^\\r\\n]*+");

@@ -2,11 +2,11 @@ package dev.stagewrite.sql.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.sql.syntax.FromItem;
+import dev.stagewrite.sql.syntax.InvalidInputs;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody;
@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class TableReferences {
   private final Function<String, Query> parser;
   private final Query query;
   private final List<FromItem> tables;
+  private final Map<List<String>, Boolean> pathAliasNeeds = new HashMap<>();
   private final Set<NamedTable> externalTables = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** {@code parser} returns a tree with all nodes of a text like {@code sql}. */
@@ -69,7 +71,8 @@ public final class TableReferences {
 
   /**
    * Returns the text in which each table that satisfies {@code filter} is replaced by the name or
-   * subquery that {@code resolver} returns, if any. The table's name remains as its alias.
+   * subquery that {@code resolver} returns, if any. The table's name remains as its alias, with its
+   * namespace if the last part is ambiguous.
    */
   public String replaceTables(
       Predicate<NamedTable> filter, Function<Reference, Optional<String>> resolver) {
@@ -133,14 +136,7 @@ public final class TableReferences {
   }
 
   private List<FromItem> tryListTables(String text) {
-    try {
-      return listNamedTables(parser.apply(text));
-    } catch (StagewriteException e) {
-      if (e.getCode() != ErrorCode.INVALID_INPUT) {
-        throw e;
-      }
-      return List.of();
-    }
+    return InvalidInputs.tryCompute(() -> listNamedTables(parser.apply(text))).orElse(List.of());
   }
 
   private void replaceTable(TextEdits edits, DottedName name, FromItem item, String replacement) {
@@ -154,7 +150,9 @@ public final class TableReferences {
         name.getLast(),
         (name.getFirst().start() == tokens.get(name.startIndex() - 1).end() ? " " : "")
             + replacement
-            + (needsAlias ? " AS " + Sql.quoteIdentifier(item.getName()) : ""));
+            + (needsAlias
+                ? " AS " + Sql.quoteIdentifier(chooseAlias(((NamedTable) item.source()).path()))
+                : ""));
     if (((NamedTable) item.source()).version() != null) {
       int index = name.getEndIndex();
       while (!tokens.get(index).matches("AT") || !tokens.get(index + 1).matches("(")) {
@@ -167,7 +165,7 @@ public final class TableReferences {
     }
   }
 
-  /** Shortens {@code namespace.table.column} to {@code table.column}. */
+  /** Replaces the table in {@code namespace.table.column} by its alias. */
   private void removeQualifiers(
       TextEdits edits, Set<List<String>> tablePaths, Set<DottedName> tableNames) {
     Set<List<String>> columnPaths =
@@ -180,27 +178,76 @@ public final class TableReferences {
         if (tablePaths.contains(path)
             && columnPaths.contains(name.getPath())
             && !tableNames.contains(name)) {
-          checkUniqueAlias(path, name);
-          Token table = name.names().get(length - 1);
-          edits.replaceTokens(name.getFirst(), table, Sql.quoteIdentifier(table.getName()));
+          String alias = chooseAlias(name.getPath().subList(0, length));
+          edits.replaceTokens(
+              name.getFirst(), name.names().get(length - 1), Sql.quoteIdentifier(alias));
           break;
         }
       }
     }
   }
 
-  private void checkUniqueAlias(List<String> path, DottedName column) {
-    if (query.hasNode(
-        FromItem.class,
+  /**
+   * Returns the alias of the table at {@code path}: its last part, or the whole path if another
+   * table or a struct could capture that part.
+   */
+  private String chooseAlias(List<String> path) {
+    String name = path.get(path.size() - 1);
+    List<String> foldedPath = foldPath(path);
+    return path.size() > 1 && pathAliasNeeds.computeIfAbsent(foldedPath, this::needsPathAlias)
+        ? String.join(".", foldedPath)
+        : name;
+  }
+
+  private boolean needsPathAlias(List<String> path) {
+    String name = path.get(path.size() - 1);
+    Predicate<FromItem> isTable =
         item ->
-            SqlTypes.isSameName(item.getName(), path.get(path.size() - 1))
-                && !(item.alias().isEmpty()
-                    && item.source() instanceof NamedTable table
-                    && foldPath(table.path()).equals(path)))) {
-      throw StagewriteException.ofInvalidInput(
-          "Several tables of the statement are named '%s'. Give them aliases, and use one in %s",
-          path.get(path.size() - 1), String.join(".", column.getPath()));
+            item.alias().isEmpty()
+                && item.source() instanceof NamedTable table
+                && foldPath(table.path()).equals(path);
+    Predicate<FromItem> isHomonym =
+        isTable.negate().and(item -> SqlTypes.isSameName(item.getName(), name));
+    boolean isJoinedToHomonym = false;
+    boolean hasCapturableColumn = false;
+    for (Query scope : query.findNodes(Query.class)) {
+      List<FromItem> ownTables = scope.findOwnNodes(FromItem.class);
+      boolean hasTable = ownTables.stream().anyMatch(isTable);
+      isJoinedToHomonym |= hasTable && ownTables.stream().anyMatch(isHomonym);
+      hasCapturableColumn |=
+          (!hasTable || ownTables.stream().anyMatch(isHomonym))
+              && scope.findOwnNodes(SqlExpression.ColumnReference.class).stream()
+                  .anyMatch(column -> hasPrefix(column.path(), path));
     }
+    boolean hasShortQualifier =
+        query.hasNode(SqlExpression.class, node -> hasQualifier(node, name));
+    if (hasCapturableColumn && hasShortQualifier) {
+      throw StagewriteException.ofInvalidInput(
+          "The statement qualifies columns both with %s and with %s, which can be different tables. Give them aliases",
+          String.join(".", path), name);
+    }
+    return hasCapturableColumn || (isJoinedToHomonym && !hasShortQualifier);
+  }
+
+  /** Returns whether {@code node} itself has a name of the form {@code tableName.column}. */
+  private static boolean hasQualifier(SqlExpression node, String tableName) {
+    List<String> prefix = List.of(SqlTypes.foldName(tableName));
+    if (node instanceof SqlExpression.Star star) {
+      return SqlTypes.isSameName(star.tableName(), tableName)
+          || Stream.concat(
+                  star.exclusions().stream(),
+                  star.renames().stream().map(SqlExpression.Star.Rename::column))
+              .anyMatch(column -> hasPrefix(column.path(), prefix));
+    }
+    // The parser leaves t.x in t.x.upper() among the qualifiers of the function.
+    return node instanceof SqlExpression.Call call
+        ? hasPrefix(call.path().subList(0, call.path().size() - 1), prefix)
+        : node instanceof SqlExpression.ColumnReference column && hasPrefix(column.path(), prefix);
+  }
+
+  private static boolean hasPrefix(List<String> path, List<String> foldedPrefix) {
+    return path.size() > foldedPrefix.size()
+        && foldPath(path.subList(0, foldedPrefix.size())).equals(foldedPrefix);
   }
 
   private static List<String> foldPath(List<String> path) {

@@ -29,7 +29,7 @@ public record Token(Kind kind, String text, int start, int end) {
   }
 
   /** Returns the identifier without its quotes. */
-  String getName() {
+  public String getName() {
     if (kind != Kind.QUOTED_NAME) {
       return text;
     }

@@ -1,0 +1,70 @@
+package dev.stagewrite.cluster.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A table, view, macro or statement's source keeps its names in the scope where it is used. */
+class NameScopeTest extends StatementTestBase {
+  private static final String LATEST_RATES_SQL =
+      "SELECT cust AS id, rate FROM s.rates QUALIFY row_number() OVER (PARTITION BY id ORDER BY rate DESC) = 1";
+
+  @BeforeAll
+  static void createTables() {
+    runSql(
+        """
+        CREATE TABLE raw.orders AS FROM (VALUES (1), (2)) v(id);
+        CREATE TABLE s.orders AS FROM (VALUES (1), (2), (3)) v(id);
+        CREATE TABLE s.events AS SELECT {'id': 2} AS orders;
+        CREATE TABLE s.rates AS FROM (VALUES (1, 10), (1, 11), (2, 20), (2, 21)) v(cust, rate);
+        CREATE MACRO tax(net) AS net * 19;
+        CREATE MACRO same(x) AS x;
+        CREATE MACRO one() AS 1;
+        CREATE MACRO plus(x, y) AS x + y;
+        CREATE VIEW s.latest AS
+        """
+            + LATEST_RATES_SQL);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DELETE FROM w.orders WHERE id IN (SELECT id FROM w.orders ANTI JOIN raw.orders USING (id))          | [[1], [2]]
+      DELETE FROM w.orders WHERE id IN (SELECT id FROM w.orders SEMI JOIN raw.orders USING (id))          | [[3]]
+      DELETE FROM w.orders WHERE id IN (SELECT id FROM w.orders ANTI JOIN raw.orders orders USING (id))   | [[1], [2]]
+      DELETE FROM w.orders USING raw.orders WHERE w.orders.id = raw.orders.id                             | [[3]]
+      DELETE FROM w.orders WHERE EXISTS (FROM s.events e WHERE e.orders.id = w.orders.id)                 | [[1], [3]]
+      DELETE FROM w.orders WHERE id NOT IN (SELECT id FROM s.latest)                                      | [[1], [2]]
+      DELETE FROM w.orders o USING (?) s WHERE s.id = o.id                                                | [[3]]
+      UPDATE w.orders o SET id = s.rate FROM (?) s WHERE s.id = o.id                                      | [[3], [11], [21]]
+      """)
+  void changesExpectedRows(String statement, String expectedRows) {
+    runSql(
+        "CREATE OR REPLACE TABLE w.orders AS FROM s.orders; "
+            + statement.replace("?", LATEST_RATES_SQL));
+
+    assertThat(selectRows("FROM w.orders ORDER BY id")).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      FROM s.orders JOIN s.latest USING (id) ORDER BY id                                           | [[1, 11], [2, 21]]
+      FROM s.orders JOIN raw.orders USING (id) ORDER BY id                                         | [[1], [2]]
+      SELECT id FROM s.orders WHERE EXISTS (FROM raw.orders WHERE s.orders.id = raw.orders.id + 2) | [[3]]
+      SELECT "tax(id)", "(one() + 1)" FROM (SELECT tax(id), one() + 1 FROM s.orders WHERE id = 1)  | [[19, 2]]
+      SELECT id.tax(), o.id.plus(2), (id + 1).tax(), abs(id).tax().plus(1) FROM s.orders o WHERE id = 1 | [[19, 3, 38, 20]]
+      SELECT 1 NOT IN (same((SELECT id FROM s.orders WHERE id > 5)))                               | [[null]]
+      SELECT id FROM raw.orders ORDER BY -one(), id DESC                                           | [[2], [1]]
+      """)
+  void returnsExpectedRows(String sql, String expectedRows) {
+    assertThat(selectRows(sql)).isEqualTo(expectedRows);
+  }
+}
