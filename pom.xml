@@ -236,6 +236,28 @@
             </executions>
           </plugin>
           <plugin>
+            <groupId>de.thetaphi</groupId>
+            <artifactId>forbiddenapis</artifactId>
+            <version>3.9</version>
+            <configuration>
+              <signaturesFiles>
+                <signaturesFile>${maven.multiModuleProjectDirectory}/config/forbidden-apis.txt</signaturesFile>
+              </signaturesFiles>
+              <failOnMissingClasses>false</failOnMissingClasses>
+              <excludes>
+                <exclude>dev/stagewrite/benchmarks/**</exclude>
+              </excludes>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>process-classes</phase>
+                <goals>
+                  <goal>check</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <artifactId>maven-checkstyle-plugin</artifactId>
             <version>3.6.0</version>
             <configuration>

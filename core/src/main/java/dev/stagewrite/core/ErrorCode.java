@@ -6,6 +6,8 @@ public enum ErrorCode {
   FAILURE(1, true),
   /** The store did not answer, or asked for a retry. A write may or may not have been applied. */
   STORE_UNAVAILABLE(1, true),
+  /** The store or the file system has refused access. A grant can make the same call succeed. */
+  ACCESS_DENIED(1, true),
   /** A pinned object is missing or has a different ETag. */
   OBJECT_CHANGED(7, false),
   /** The job was aborted and can never commit. */
@@ -46,5 +48,14 @@ public enum ErrorCode {
   /** Returns whether the same call can succeed later, with no change to its arguments or inputs. */
   public boolean isRetryable() {
     return isRetryable;
+  }
+
+  /**
+   * Returns whether the failure is an answer about the object or the request: it is missing,
+   * damaged, invalid or denied. Any other failure may be temporary and shows nothing, so a caller
+   * must not continue as if the object were absent.
+   */
+  public boolean isConclusive() {
+    return this != FAILURE && this != STORE_UNAVAILABLE && this != OUTCOME_UNKNOWN;
   }
 }

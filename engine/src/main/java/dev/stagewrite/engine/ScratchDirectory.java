@@ -1,5 +1,6 @@
 package dev.stagewrite.engine;
 
+import dev.stagewrite.core.storage.LocalFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ public final class ScratchDirectory implements AutoCloseable {
 
   /** Deletes a file or a directory tree, if it exists. */
   public static void deleteRecursively(Path root) {
-    try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
+    try (Stream<Path> paths = LocalFiles.exists(root) ? Files.walk(root) : Stream.empty()) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.deleteIfExists(path);
       }

@@ -1,5 +1,6 @@
 package dev.stagewrite.engine;
 
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.core.storage.RangeSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -179,7 +180,7 @@ public final class ScratchFile implements AutoCloseable {
     }
     try (space) {
       // A mapping lasts until it is garbage collected, and would keep the pages of a deleted file.
-      if (mapping.capacity() > 0 && Files.exists(path)) {
+      if (mapping.capacity() > 0 && LocalFiles.exists(path)) {
         Files.write(path, new byte[0]);
       }
       Files.deleteIfExists(path);

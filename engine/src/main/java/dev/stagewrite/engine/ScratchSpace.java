@@ -2,11 +2,13 @@ package dev.stagewrite.engine;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.LocalFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessMode;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -73,7 +75,7 @@ public final class ScratchSpace implements AutoCloseable {
     synchronized (OPEN_SPACES) {
       try {
         Path realRoot =
-            (Files.isDirectory(root) ? root : Files.createDirectories(root)).toRealPath();
+            (LocalFiles.isDirectory(root) ? root : Files.createDirectories(root)).toRealPath();
         Path directory = realRoot.resolve(DIRECTORY_NAME);
         ScratchSpace space = OPEN_SPACES.get(directory);
         if (space == null) {
@@ -115,17 +117,24 @@ public final class ScratchSpace implements AutoCloseable {
   /** Returns the root of the memory file system, if this machine has a writable one. */
   public static Optional<Path> findMemoryRoot() {
     try {
-      return Files.isWritable(MEMORY_ROOT)
-          ? Optional.of(MEMORY_ROOT.toRealPath())
-          : Optional.empty();
+      return isWritable(MEMORY_ROOT) ? Optional.of(MEMORY_ROOT.toRealPath()) : Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** Any error counts as a refusal, such as that of a read-only mount: the disk serves instead. */
+  private static boolean isWritable(Path directory) {
+    try {
+      return LocalFiles.isAccessible(directory, AccessMode.WRITE);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Returns {@code root}, or the memory root if {@code root} lacks {@code requiredBytes}. */
   public static Path chooseRoot(Path root, long requiredBytes) {
-    return Files.isDirectory(root) && root.toFile().getUsableSpace() < requiredBytes
+    return !Files.notExists(root) && root.toFile().getUsableSpace() < requiredBytes
         ? findMemoryRoot().orElse(root)
         : root;
   }
@@ -174,7 +183,7 @@ public final class ScratchSpace implements AutoCloseable {
           FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
       channel.lock();
       // Another process may have found the file before it was locked, and deleted it.
-      if (Files.exists(lockPath)) {
+      if (LocalFiles.exists(lockPath)) {
         return channel;
       }
       channel.close();

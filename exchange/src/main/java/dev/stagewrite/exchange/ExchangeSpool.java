@@ -1,5 +1,6 @@
 package dev.stagewrite.exchange;
 
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.RangeSink;
 import dev.stagewrite.engine.ScratchSpace;
@@ -190,7 +191,7 @@ final class ExchangeSpool implements AutoCloseable {
   /** Deletes a file whose mapping would otherwise keep its space until it is garbage collected. */
   static void deleteMappedFile(Path path) {
     try {
-      if (Files.exists(path)) {
+      if (LocalFiles.exists(path)) {
         Files.write(path, new byte[0]);
         Files.delete(path);
       }

@@ -1,15 +1,19 @@
 package dev.stagewrite.executor;
 
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.engine.Engine;
-import java.io.File;
-import java.util.Arrays;
+import java.io.IOException;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Samples the size of an engine's temporary files until it is closed. */
 final class SpillMonitor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpillMonitor.class);
   private static final Executor SAMPLER =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -26,9 +30,14 @@ final class SpillMonitor implements AutoCloseable {
 
   private void takeSample() {
     if (!isClosed) {
-      File[] files = engine.getDirectory().resolve("spill").toFile().listFiles();
-      if (files != null) {
-        peakBytes.accumulateAndGet(Arrays.stream(files).mapToLong(File::length).sum(), Math::max);
+      try {
+        long sizeBytes =
+            LocalFiles.listChildren(engine.getDirectory().resolve("spill")).values().stream()
+                .mapToLong(BasicFileAttributes::size)
+                .sum();
+        peakBytes.accumulateAndGet(sizeBytes, Math::max);
+      } catch (IOException e) {
+        LOGGER.debug("A sample of the spill files is skipped: {}", e.toString());
       }
       SAMPLER.execute(this::takeSample);
     }

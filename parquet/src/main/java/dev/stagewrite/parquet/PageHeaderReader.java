@@ -93,7 +93,7 @@ public final class PageHeaderReader {
     public int read() throws IOException {
       if (offset < bufferOffset || offset >= bufferEnd) {
         bufferOffset = offset;
-        bufferEnd = offset + channel.read(ByteBuffer.wrap(buffer), offset);
+        bufferEnd = offset + ChannelReads.readBytes(channel, ByteBuffer.wrap(buffer), offset);
       }
       return offset < bufferEnd ? buffer[(int) (offset++ - bufferOffset)] & 0xff : -1;
     }

@@ -94,7 +94,7 @@ final class PageValidator {
   private int computeChecksum(Checksum checksum, long offset, long length) throws IOException {
     for (long readBytes = 0; readBytes < length; readBytes += buffer.limit()) {
       buffer.clear().limit((int) Math.min(BUFFER_BYTES, length - readBytes));
-      if (channel.read(buffer, offset + readBytes) < 0) {
+      if (ChannelReads.readBytes(channel, buffer, offset + readBytes) < 0) {
         throw new EOFException("its copy ends before offset " + (offset + length));
       }
       checksum.update(buffer.flip());

@@ -82,7 +82,7 @@ final class EmptyColumnTypes {
           .filter(input -> input.name().equals(inputName))
           .findAny();
     } catch (StagewriteException e) {
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+      if (!e.getCode().isConclusive()) {
         throw e;
       }
       // The job has no query, or its plan no longer exists.

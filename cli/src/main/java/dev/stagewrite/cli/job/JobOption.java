@@ -14,6 +14,7 @@ import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.table.Table;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,7 +51,8 @@ final class JobOption {
       JobStateMachine.findStates(openTable(), List.of(jobId));
       return false;
     } catch (StagewriteException e) {
-      if (e.getCode() != ErrorCode.FAILURE && e.getCode() != ErrorCode.INVALID_INPUT) {
+      if (!Set.of(ErrorCode.ACCESS_DENIED, ErrorCode.FAILURE, ErrorCode.INVALID_INPUT)
+          .contains(e.getCode())) {
         throw e;
       }
       return true;

@@ -11,6 +11,7 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.planner.request.IncrementalMode;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -309,7 +311,7 @@ public final class QueryOptions {
     if (sql != null || sqlFile == null) {
       throw StagewriteException.ofInvalidInput("Pass exactly one of --sql and --sql-file");
     }
-    if (!Files.isReadable(sqlFile) || Files.isDirectory(sqlFile)) {
+    if (!LocalFiles.isAccessible(sqlFile, AccessMode.READ) || LocalFiles.isDirectory(sqlFile)) {
       throw StagewriteException.ofInvalidInput("--sql-file %s is not a readable file", sqlFile);
     }
     try (InputStream stream = Files.newInputStream(sqlFile)) {

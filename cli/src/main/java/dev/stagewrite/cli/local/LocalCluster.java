@@ -6,6 +6,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.flight.FlightSqlServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -104,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
   private static void checkDirectory(Path directory, ClusterDescription description)
       throws IOException {
     Path recorded = requireNonNull(Path.of(description.nodes().get(0).dataDirectory()).getParent());
-    if (!Files.exists(recorded) || !Files.isSameFile(recorded, directory)) {
+    if (!LocalFiles.exists(recorded) || !Files.isSameFile(recorded, directory)) {
       throw StagewriteException.ofInvalidInput(
           "Cluster directory %s was copied or moved from %s, and its nodes would use the data there. Move it back, or start a cluster in a new directory and transfer its tables with: stagewrite copy",
           directory, recorded);

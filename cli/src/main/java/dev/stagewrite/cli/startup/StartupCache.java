@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.cli.local.CacheLock;
 import dev.stagewrite.cli.local.JvmOptions;
 import dev.stagewrite.cli.startup.ArchiveRecorder.Archive;
+import dev.stagewrite.core.storage.LocalFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,13 +48,15 @@ public final class StartupCache {
         FileChannel.open(
             parent.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lock.lock();
-      if (Files.exists(directory.resolve("arguments"))) {
+      if (LocalFiles.exists(directory.resolve("arguments"))) {
         return;
       }
       System.err.println("Preparing " + directory + " (first use only)");
       try (Stream<Path> siblings = Files.list(parent)) {
-        for (Path sibling : siblings.filter(Files::isDirectory).toList()) {
-          CacheLock.deleteUnusedCache(sibling);
+        for (Path sibling : siblings.toList()) {
+          if (LocalFiles.isDirectory(sibling)) {
+            CacheLock.deleteUnusedCache(sibling);
+          }
         }
       }
       Files.createDirectories(directory);
@@ -143,7 +146,10 @@ public final class StartupCache {
     try (FileSystem source = FileSystems.newFileSystem(jar);
         FileSystem target = FileSystems.newFileSystem(copy, Map.of("create", "true"));
         Stream<Path> entries = Files.walk(source.getPath("/"))) {
-      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+      for (Path entry : entries.toList()) {
+        if (!LocalFiles.isRegularFile(entry)) {
+          continue;
+        }
         String name = entry.toString().substring(1);
         if (name.equals(NATIVE_LIBRARY_PREFIX + platform)) {
           Files.copy(entry, directory.resolve(name));

@@ -33,6 +33,8 @@ public record Failure(
 
   /** Omits the middle of a long {@code message}, which can quote a value of any size. */
   public Failure {
+    // A node or client of release 0.4.0 cannot decode this code.
+    code = code == ErrorCode.ACCESS_DENIED ? ErrorCode.FAILURE : code;
     // JSON from another program may have no message.
     message = Objects.requireNonNullElse(message, "");
     if (message.length() > MAXIMUM_MESSAGE_LENGTH) {

@@ -290,8 +290,8 @@ public final class TableCatalog {
         return PrefixKind.TABLE;
       }
     } catch (StagewriteException e) {
-      // A catalog's table may admit only vended credentials. An outage has another code.
-      if (e.getCode() != ErrorCode.FAILURE) {
+      // A catalog's table may admit only vended credentials.
+      if (e.getCode() != ErrorCode.ACCESS_DENIED) {
         throw e;
       }
       LOGGER.warn("prefix={} is not listed: {}", location, e.getMessage());

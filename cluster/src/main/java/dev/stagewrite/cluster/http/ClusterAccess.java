@@ -2,9 +2,12 @@ package dev.stagewrite.cluster.http;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.LocalFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,9 +75,13 @@ public record ClusterAccess(List<URI> endpoints, String token, @Nullable Path tr
   /** Returns the readable file that a variable names, or null if the variable is not set. */
   static @Nullable Path findFile(Map<String, String> variables, String name) {
     String value = variables.getOrDefault(name, "");
-    if (!value.isEmpty() && !Files.isReadable(Path.of(value))) {
-      throw StagewriteException.ofInvalidInput(
-          "%s names '%s', which is not a readable file", name, value);
+    try {
+      if (!value.isEmpty() && !LocalFiles.isAccessible(Path.of(value), AccessMode.READ)) {
+        throw StagewriteException.ofInvalidInput(
+            "%s names '%s', which is not a readable file", name, value);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return value.isEmpty() ? null : Path.of(value);
   }

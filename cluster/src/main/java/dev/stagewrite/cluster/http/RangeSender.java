@@ -15,6 +15,7 @@ import io.vertx.core.internal.buffer.BufferInternal;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,12 +37,20 @@ final class RangeSender {
     this.request = request;
   }
 
+  /** Returns 0 for a missing or unreadable file, so that the reader gets its rows elsewhere. */
+  private long getAvailableBytes(FileRange range) {
+    try {
+      return Files.size(directory.getFile(range));
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
   void sendRanges(List<FileRange> ranges) {
     List<String> missingIndexes = new ArrayList<>();
     for (int index = 0; index < ranges.size(); index++) {
       FileRange range = ranges.get(index);
-      // The length of a missing file is 0.
-      if (range.offset() + range.length() > directory.getFile(range).toFile().length()) {
+      if (range.offset() + range.length() > getAvailableBytes(range)) {
         missingIndexes.add(String.valueOf(index));
       } else {
         unsentRanges.add(range);

@@ -20,12 +20,29 @@ class TableCatalogTest {
     fixture.fault =
         (operation, location, request) -> {
           if (refused.contains(location)) {
-            throw StagewriteException.of(ErrorCode.FAILURE, "HTTP 403");
+            throw StagewriteException.of(ErrorCode.ACCESS_DENIED, "HTTP 403");
           }
           return request.get();
         };
 
     assertThat(new TableCatalog(fixture.table.getEnvironment(), warehouse).listTableLocations())
         .containsExactly(TestTable.LOCATION);
+  }
+
+  @Test
+  void omitsNoTableAfterError() {
+    TestTable fixture = new TestTable();
+    fixture.commitJob("job", APPEND, "a");
+    fixture.fault =
+        (operation, location, request) -> {
+          if (location.equals(fixture.table.getLayout().getPointer())) {
+            throw StagewriteException.of(ErrorCode.FAILURE, "Too many open files");
+          }
+          return request.get();
+        };
+    TableCatalog catalog =
+        new TableCatalog(fixture.table.getEnvironment(), TestTable.LOCATION.listAncestors().get(0));
+
+    TestTable.assertFailure(catalog::listTableLocations, ErrorCode.FAILURE, "Too many open files");
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
@@ -103,10 +104,10 @@ public final class ExchangeDirectory {
 
   /** Writes an object, or throws if the disk is nearly full or writes are suspended. */
   void writeFile(Owner owner, LocalObject object, Payload payload) throws IOException {
-    if (Files.exists(root.resolve(SUSPENSION_FILE))) {
+    if (LocalFiles.exists(root.resolve(SUSPENSION_FILE))) {
       throw new IOException("other workers cannot reach this one");
     }
-    if (Files.exists(root.resolve(DRAIN_FILE))) {
+    if (LocalFiles.exists(root.resolve(DRAIN_FILE))) {
       throw new IOException("this worker is draining");
     }
     writeFile(owner, object, payload.getSizeBytes(), payload::writeTo);
@@ -123,7 +124,7 @@ public final class ExchangeDirectory {
     Path file = getFile(object.location());
     Path ownerFile = file.resolveSibling(OWNER_FILE);
     try {
-      if (!Files.exists(ownerFile)) {
+      if (!LocalFiles.exists(ownerFile)) {
         Files.createDirectories(requireNonNull(file.getParent()));
         Files.write(file.resolveSibling(LOCK_FILE), new byte[0]);
         Files.move(
@@ -173,7 +174,7 @@ public final class ExchangeDirectory {
   /** Returns the keys of the stored objects of the stages from which one was uploaded. */
   public Set<Location> listUploads() throws IOException {
     return listStages().values().stream()
-        .filter(stageDirectory -> Files.exists(stageDirectory.resolve(UPLOAD_FILE)))
+        .filter(stageDirectory -> !Files.notExists(stageDirectory.resolve(UPLOAD_FILE)))
         .flatMap(stageDirectory -> listObjects(stageDirectory).stream())
         .filter(LocalObject::isStored)
         .map(object -> CachedCopy.getStoredLocation(object.location()))
@@ -182,7 +183,7 @@ public final class ExchangeDirectory {
 
   /** Returns false if the object was evicted or deleted. */
   public boolean hasFile(LocalObject object) {
-    return Files.exists(getFile(object.location()));
+    return !Files.notExists(getFile(object.location()));
   }
 
   /** Copies an object to the store. Returns false if its file cannot be read. */
@@ -250,7 +251,10 @@ public final class ExchangeDirectory {
   public Map<Owner, Path> listStages() throws IOException {
     Map<Owner, Path> stages = new HashMap<>();
     try (Stream<Path> directories = Files.list(root)) {
-      for (Path directory : directories.filter(Files::isDirectory).toList()) {
+      for (Path directory : directories.toList()) {
+        if (!LocalFiles.isDirectory(directory)) {
+          continue;
+        }
         try {
           stages.put(
               Json.MAPPER.readValue(Files.readAllBytes(directory.resolve(OWNER_FILE)), Owner.class),

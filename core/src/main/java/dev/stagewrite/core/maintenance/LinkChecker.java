@@ -1,6 +1,7 @@
 package dev.stagewrite.core.maintenance;
 
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.core.table.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,8 +23,9 @@ final class LinkChecker {
           table.getLayout().root().toPath().toRealPath(),
           new SimpleFileVisitor<>() {
             @Override
-            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
-              if (attributes.isSymbolicLink() && Files.isDirectory(path)) {
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
+                throws IOException {
+              if (attributes.isSymbolicLink() && LocalFiles.isDirectory(path)) {
                 throw StagewriteException.ofInvalidInput(
                     "Table %s %s, and its symbolic link %s may lead to the files of that table. Remove the link, and run %s again",
                     table.getLocation(), origin, path, command);

@@ -1,10 +1,13 @@
 package dev.stagewrite.core.storage;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -35,6 +38,30 @@ public final class LocalFiles {
     }
   }
 
+  /** Returns whether {@code path} exists, following links. */
+  public static boolean exists(Path path) throws IOException {
+    return findAttributes(path).isPresent();
+  }
+
+  /** Returns whether {@code path}, which must exist, is a symbolic link. */
+  public static boolean isSymbolicLink(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+        .isSymbolicLink();
+  }
+
+  /** Returns whether {@code path} exists and permits {@code mode}. */
+  public static boolean isAccessible(Path path, AccessMode mode) throws IOException {
+    try {
+      if (!exists(path)) {
+        return false;
+      }
+      path.getFileSystem().provider().checkAccess(path, mode);
+      return true;
+    } catch (AccessDeniedException | NoSuchFileException e) {
+      return false;
+    }
+  }
+
   /** Returns whether {@code path} is a regular file, following links. */
   public static boolean isRegularFile(Path path) throws IOException {
     return findAttributes(path).filter(BasicFileAttributes::isRegularFile).isPresent();
@@ -46,7 +73,7 @@ public final class LocalFiles {
   }
 
   /** Returns the entries of {@code directory}, or none if it is not a directory. */
-  static Map<Path, BasicFileAttributes> listChildren(Path directory) throws IOException {
+  public static Map<Path, BasicFileAttributes> listChildren(Path directory) throws IOException {
     Map<Path, BasicFileAttributes> children = new HashMap<>();
     if (!isDirectory(directory)) {
       return children;

@@ -318,8 +318,7 @@ public final class LocalObjectStore implements ObjectStore {
               }
             });
     Path directory = prefix.toPath();
-    if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
-        && findEntries(prefix, Depth.CHILDREN).isEmpty()) {
+    if (isKnownDirectory(directory) && findEntries(prefix, Depth.CHILDREN).isEmpty()) {
       access(
           "delete",
           prefix,
@@ -330,13 +329,21 @@ public final class LocalObjectStore implements ObjectStore {
     }
   }
 
+  /** Returns false for a link, and after an error, which only leaves an empty directory behind. */
+  private static boolean isKnownDirectory(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+          .isDirectory();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Removes empty directories, which every later listing would have to walk. */
   private static void pruneDirectories(@Nullable Path deepest) {
     Path directory = deepest;
     for (int depth = 0; depth < PRUNED_DIRECTORY_DEPTH; depth++) {
-      if (directory == null
-          || !Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
-          || !directory.toFile().delete()) {
+      if (directory == null || !isKnownDirectory(directory) || !directory.toFile().delete()) {
         return;
       }
       directory = directory.getParent();
@@ -475,7 +482,9 @@ public final class LocalObjectStore implements ObjectStore {
       return Optional.empty();
     } catch (IOException e) {
       throw new StagewriteException(
-          ErrorCode.FAILURE, "Cannot " + verb + " " + location + ": " + e, e);
+          e instanceof AccessDeniedException ? ErrorCode.ACCESS_DENIED : ErrorCode.FAILURE,
+          "Cannot " + verb + " " + location + ": " + e,
+          e);
     }
   }
 }

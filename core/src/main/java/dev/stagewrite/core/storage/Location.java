@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -131,7 +130,7 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
       try {
         return of(ancestor.toRealPath().resolve(ancestor.relativize(path)));
       } catch (IOException e) {
-        if (!(e instanceof NoSuchFileException) && !Files.isRegularFile(ancestor.getParent())) {
+        if (!(e instanceof NoSuchFileException) && !isBelowFile(ancestor)) {
           throw new StagewriteException(ErrorCode.FAILURE, "Cannot resolve " + this + ": " + e, e);
         }
       }
@@ -187,6 +186,15 @@ public record Location(@JsonValue String uri) implements Comparable<Location> {
   @Override
   public int compareTo(Location other) {
     return uri.compareTo(other.uri);
+  }
+
+  private static boolean isBelowFile(Path path) {
+    try {
+      return path.getParent() != null && LocalFiles.isRegularFile(path.getParent());
+    } catch (IOException e) {
+      // The caller then reports its own error.
+      return false;
+    }
   }
 
   @Override

@@ -47,7 +47,14 @@ record S3ErrorResponse(S3Call call, int status, S3Xml.ErrorDocument error, boole
     if (error.code().equals("ObjectLost")) {
       return ErrorCode.CORRUPT_DATA;
     }
-    return isSkewed || isTransientStatus(status) ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.FAILURE;
+    return isSkewed || isTransientStatus(status)
+        ? ErrorCode.STORE_UNAVAILABLE
+        : choosePermanentCode(status);
+  }
+
+  /** Returns the code of a response that is not repeated. */
+  static ErrorCode choosePermanentCode(int status) {
+    return status == 401 || status == 403 ? ErrorCode.ACCESS_DENIED : ErrorCode.FAILURE;
   }
 
   private String formatAdvice() {

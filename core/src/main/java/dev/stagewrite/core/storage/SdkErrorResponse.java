@@ -73,7 +73,7 @@ record SdkErrorResponse(String method, Location location, AwsServiceException ex
             || isTransientCode(getCode())
             || exception.isClockSkewException()
             || (mayHaveExpired && !(settings.credentials() instanceof StaticCredentialsProvider));
-    return isRetryable ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.FAILURE;
+    return isRetryable ? ErrorCode.STORE_UNAVAILABLE : S3ErrorResponse.choosePermanentCode(status);
   }
 
   private String formatAdvice(String region) {

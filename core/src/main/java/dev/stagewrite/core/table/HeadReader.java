@@ -2,7 +2,6 @@ package dev.stagewrite.core.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.StoredObject;
@@ -125,7 +124,7 @@ final class HeadReader {
     try {
       return table.getStore().getObject(location);
     } catch (StagewriteException e) {
-      if (requiresRecords || e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+      if (requiresRecords || !e.getCode().isConclusive()) {
         throw e;
       }
       LOGGER.debug("The version pointer is not checked: {}", e.getMessage());

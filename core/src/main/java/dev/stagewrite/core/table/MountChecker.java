@@ -19,7 +19,7 @@ public final class MountChecker {
 
   /** Checks the mount of a local table. Only Linux shows mount options. */
   public static void checkTable(Table table) {
-    if (table.getLocation().isLocal() && Files.isReadable(MOUNTS_FILE)) {
+    if (table.getLocation().isLocal() && !Files.notExists(MOUNTS_FILE)) {
       try {
         checkMounts(
             table.getLocation().toPath().toFile().getCanonicalPath(),

@@ -1,5 +1,6 @@
 package dev.stagewrite.core.table;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,7 @@ public final class NewTableChecker {
   /** Returns the metadata files on the pages before the first one that fails. */
   private static List<Location> listMetadataFiles(Table table) {
     List<Location> files = new ArrayList<>();
-    return callIfPermitted(
+    return listIfAvailable(
         () -> {
           table
               .getStore()
@@ -111,7 +113,7 @@ public final class NewTableChecker {
               .map(
                   parents,
                   parent ->
-                      callIfPermitted(
+                      listIfAvailable(
                           () ->
                               table
                                   .getStore()
@@ -160,11 +162,25 @@ public final class NewTableChecker {
         .findFirst();
   }
 
-  /** A writer needs no access outside its table, and must not depend on listings. */
+  /** A writer needs no access outside its table. */
   private static <T> T callIfPermitted(Supplier<T> request, T defaultValue) {
+    return callOrDefault(request, defaultValue, ErrorCode::isConclusive);
+  }
+
+  /** A writer must not depend on listings. */
+  private static <T> T listIfAvailable(Supplier<T> listing, T defaultValue) {
+    return callOrDefault(
+        listing, defaultValue, code -> code.isConclusive() || code == ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  private static <T> T callOrDefault(
+      Supplier<T> request, T defaultValue, Predicate<ErrorCode> isTolerated) {
     try {
       return request.get();
     } catch (StagewriteException e) {
+      if (!isTolerated.test(e.getCode())) {
+        throw e;
+      }
       LOGGER.debug("The check for nested tables is incomplete: {}", e.getMessage());
       return defaultValue;
     }

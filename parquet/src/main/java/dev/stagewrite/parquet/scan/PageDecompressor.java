@@ -2,6 +2,7 @@ package dev.stagewrite.parquet.scan;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import dev.stagewrite.parquet.ChannelReads;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -48,7 +49,7 @@ final class PageDecompressor implements AutoCloseable {
     NativeBuffer input = acquireBuffer(storedBytes);
     try {
       while (input.bytes().hasRemaining()) {
-        if (channel.read(input.bytes(), offset + input.bytes().position()) < 0) {
+        if (ChannelReads.readBytes(channel, input.bytes(), offset + input.bytes().position()) < 0) {
           throw new EOFException("a page extends past the file");
         }
       }

@@ -1,6 +1,5 @@
 package dev.stagewrite.planner.correction;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Engine;
@@ -67,7 +66,7 @@ final class SortBoundsReader implements AutoCloseable {
                           base.rowCount(),
                           List.of(readFileBounds(base.file())))));
     } catch (StagewriteException e) {
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+      if (!e.getCode().isConclusive()) {
         throw e;
       }
       // The rewrite verifies the checksums, and names a damaged file.

@@ -1,7 +1,6 @@
 package dev.stagewrite.planner.refresh;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.table.Table;
@@ -64,7 +63,7 @@ public record RefreshBase(TableHead head, Job job, RefreshRecord record) {
               .flatMap(
                   job -> RefreshRecord.find(job).map(record -> new RefreshBase(head, job, record)));
     } catch (StagewriteException e) {
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+      if (!e.getCode().isConclusive()) {
         throw e;
       }
       throw new FullRunException(

@@ -2,7 +2,6 @@ package dev.stagewrite.planner.source;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
@@ -156,9 +155,9 @@ final class FileSources {
     }
   }
 
-  /** Returns whether {@code failure} concerns the store, and so says nothing about one file. */
+  /** Returns whether {@code failure} may be temporary, and so says nothing about one file. */
   static boolean isOutage(StagewriteException failure) {
-    return failure.getCode() == ErrorCode.STORE_UNAVAILABLE;
+    return !failure.getCode().isConclusive();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.stagewrite.planner.source;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Environment;
@@ -168,10 +169,11 @@ public final class InputListing {
             }
 
             @Override
-            public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+            public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes)
+                throws IOException {
               if (!path.equals(root)
                   && mayAffectFiles(path)
-                  && Files.isSymbolicLink(path)
+                  && LocalFiles.isSymbolicLink(path)
                   && !HIDDEN_PATTERN.matcher(root.relativize(path) + "/").find()) {
                 links.add(Location.of(path));
               }
@@ -190,7 +192,7 @@ public final class InputListing {
                     "Input '%s' has the symbolic link %s, whose target %s does not exist. Restore the target, or delete the link",
                     name, path, Files.readSymbolicLink(path));
               }
-              if (Files.isSymbolicLink(path)
+              if (LocalFiles.isSymbolicLink(path)
                   && !HIDDEN_PATTERN.matcher(root.relativize(path).toString()).find()
                   && targetDirectories.add(path.toRealPath().getParent())) {
                 links.add(Location.of(path));

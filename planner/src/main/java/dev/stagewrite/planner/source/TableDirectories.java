@@ -3,13 +3,15 @@ package dev.stagewrite.planner.source;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ListPage;
+import dev.stagewrite.core.storage.LocalFiles;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.LocationNotAllowedException;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.TableLayout;
-import java.nio.file.Files;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -124,15 +126,23 @@ final class TableDirectories {
       isAccessDenied = true;
       LOGGER.debug("The node may not look for a table above an input", e);
     } catch (StagewriteException e) {
-      // The credentials may cover only the input. An outage has another code. Every local ancestor
-      // is searchable, so there a failure shows a marker that exists and cannot be read.
-      if (e.getCode() != ErrorCode.FAILURE || prefix.isLocal()) {
+      // The credentials may cover only the input. Every local ancestor is searchable,
+      // so there a failure shows a marker that exists and cannot be read.
+      if (e.getCode() != ErrorCode.ACCESS_DENIED || prefix.isLocal()) {
         throw e;
       }
       isAccessDenied = true;
       LOGGER.debug("Cannot look for a table above an input", e);
     }
     return false;
+  }
+
+  private static boolean isRegularFile(Location location) {
+    try {
+      return LocalFiles.isRegularFile(location.toPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void addProbes(Location root, String path, List<Runnable> probes) {
@@ -156,8 +166,7 @@ final class TableDirectories {
     if (ICEBERG_DATA_PATTERN.matcher(path).matches()) {
       addRequiredProbe.accept(() -> checkIcebergTable(root));
     }
-    boolean isLinkedFile =
-        prefix.isLocal() && !path.contains("/") && Files.isRegularFile(prefix.toPath());
+    boolean isLinkedFile = prefix.isLocal() && !path.contains("/") && isRegularFile(prefix);
     if (isLinkedFile || DELTA_DATA_PATTERN.matcher(path).matches()) {
       addRequiredProbe.accept(() -> checkLog(root, "Delta", "_delta_log"));
     }

@@ -92,7 +92,7 @@ class DeniedTableMarkerTest {
         .openHandle(
             (operation, location, request) -> {
               if (!location.uri().startsWith(prefix.uri())) {
-                throw StagewriteException.of(ErrorCode.FAILURE, "HTTP 403");
+                throw StagewriteException.of(ErrorCode.ACCESS_DENIED, "HTTP 403");
               }
               return request.get();
             })

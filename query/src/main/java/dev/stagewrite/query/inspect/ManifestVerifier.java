@@ -222,13 +222,18 @@ final class ManifestVerifier {
     return files;
   }
 
-  /** Reports damage as a problem, but throws an outage. */
+  /** Reports damage as a problem, but throws a failure to read, which Iceberg may wrap. */
   static <T> Optional<T> readMetadata(Supplier<T> reader, Consumer<String> problems) {
     try {
       return Optional.of(reader.get());
     } catch (RuntimeException e) {
-      if (StagewriteException.getCodeOf(e) == ErrorCode.STORE_UNAVAILABLE) {
-        throw e;
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof StagewriteException known) {
+          if (!known.getCode().isConclusive() || known.getCode() == ErrorCode.ACCESS_DENIED) {
+            throw known;
+          }
+          break;
+        }
       }
       problems.accept(StagewriteException.describeFailure(e));
       return Optional.empty();

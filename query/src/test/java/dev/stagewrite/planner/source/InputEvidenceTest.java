@@ -40,7 +40,7 @@ class InputEvidenceTest extends InputTestBase {
     protected <T> T intercept(
         Operation operation, Location location, Function<ObjectStore, T> request) {
       if (!location.uri().startsWith("s3://bucket/t/data")) {
-        throw StagewriteException.of(ErrorCode.FAILURE, "HTTP 403");
+        throw StagewriteException.of(ErrorCode.ACCESS_DENIED, "HTTP 403");
       }
       return request.apply(delegate);
     }

@@ -413,6 +413,26 @@ class InspectionTest {
   }
 
   @Test
+  void failedReadOfManifestIsNoMismatch() {
+    publishJob(createRequest("first", "FROM events"));
+    ObjectStore failingStore =
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            if (location.getName().endsWith(".avro")) {
+              throw StagewriteException.of(ErrorCode.FAILURE, "Too many open files");
+            }
+            return request.apply(environment.store());
+          }
+        };
+
+    assertThatThrownBy(
+            () -> new TableVerifier(Environment.of(failingStore)).verifyTable(table, null, false))
+        .hasMessage("Too many open files");
+  }
+
+  @Test
   void deniedJobStateIsNoMismatch() {
     publishJob(createRequest("first", "FROM events"));
     ObjectStore readerStore =
@@ -421,7 +441,7 @@ class InspectionTest {
           protected <T> T intercept(
               Operation operation, Location location, Function<ObjectStore, T> request) {
             if (operation == Operation.GET && location.getName().equals("state")) {
-              throw StagewriteException.of(ErrorCode.FAILURE, "HTTP 403 AccessDenied");
+              throw StagewriteException.of(ErrorCode.ACCESS_DENIED, "HTTP 403 AccessDenied");
             }
             return request.apply(environment.store());
           }

@@ -252,9 +252,11 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         "Bucket 'missing'",
         () -> store.getListingStaleness(Location.of("missing", "key")));
     connectTo(Map.of("AWS_SECRET_ACCESS_KEY", "wrong"), port.endpoint());
-    assertFailure(ErrorCode.FAILURE, "SignatureDoesNotMatch", () -> getText("key"));
+    assertFailure(ErrorCode.ACCESS_DENIED, "SignatureDoesNotMatch", () -> getText("key"));
     assertFailure(
-        ErrorCode.FAILURE, "AWS_SECRET_ACCESS_KEY", () -> store.headObject(root.resolve("key")));
+        ErrorCode.ACCESS_DENIED,
+        "AWS_SECRET_ACCESS_KEY",
+        () -> store.headObject(root.resolve("key")));
   }
 
   @Test
