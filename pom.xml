@@ -26,6 +26,7 @@
     <module>executor</module>
     <module>query</module>
     <module>cluster</module>
+    <module>jdbc</module>
     <module>flight</module>
     <module>store</module>
     <module>cli</module>

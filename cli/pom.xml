@@ -14,6 +14,13 @@
   </properties>
 
   <dependencies>
+    <!-- Only for the archive's directory jdbc. -->
+    <dependency>
+      <groupId>dev.stagewrite</groupId>
+      <artifactId>stagewrite-jdbc</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>dev.stagewrite</groupId>
       <artifactId>stagewrite-cluster</artifactId>

@@ -51,9 +51,9 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>flight-sql-jdbc-driver</artifactId>
-      <version>${arrow.version}</version>
+      <groupId>dev.stagewrite</groupId>
+      <artifactId>stagewrite-jdbc</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

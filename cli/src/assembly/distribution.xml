@@ -9,6 +9,14 @@
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>jdbc</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.stagewrite:stagewrite-jdbc</include>
+        <include>org.apache.arrow:flight-sql-jdbc-driver</include>
+      </includes>
+    </dependencySet>
   </dependencySets>
   <fileSets>
     <fileSet>

@@ -37,6 +37,67 @@ final class ArrowTypes {
     };
   }
 
+  /** Returns as {@link #toExportedType(SqlType)} does, for a column that {@code client} reads. */
+  static SqlType toExportedType(SqlType type, ClientKind client) {
+    return client == ClientKind.STAGEWRITE_JDBC
+            && !isTemporalCount(type)
+            && type.containsType(ArrowTypes::isTemporal)
+        ? SqlType.VARCHAR
+        : toExportedType(type);
+  }
+
+  static boolean isTemporal(SqlType type) {
+    return isTemporalCount(type) || type.getKind() == SqlType.Kind.INTERVAL;
+  }
+
+  private static boolean isTemporalCount(SqlType type) {
+    return switch (type.getKind()) {
+      case DATE,
+          TIME,
+          TIME_NS,
+          TIMESTAMP_S,
+          TIMESTAMP_MS,
+          TIMESTAMP,
+          TIMESTAMP_NS,
+          TIMESTAMPTZ,
+          TIMESTAMPTZ_NS ->
+          true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns the schema of a result. Stagewrite's driver gets dates, times and timestamps as the
+   * integers that their buffers hold, with the kind of type as the table's name.
+   */
+  static Schema toSchema(List<Column> columns, ClientKind client) {
+    return new Schema(
+        columns.stream()
+            .map(
+                column ->
+                    client != ClientKind.STAGEWRITE_JDBC
+                        ? toField(column, true, null)
+                        : isTemporalCount(column.type())
+                            ? toIntegerField(column)
+                            : toField(
+                                new Column(column.name(), toExportedType(column.type(), client)),
+                                true,
+                                null))
+            .toList());
+  }
+
+  private static Field toIntegerField(Column column) {
+    SqlType.Kind kind = column.type().getKind();
+    return new Field(
+        column.name(),
+        new FieldType(
+            true,
+            new ArrowType.Int(kind == SqlType.Kind.DATE ? Integer.SIZE : Long.SIZE, true),
+            null,
+            new FlightSqlColumnMetadata.Builder().tableName(kind.name()).build().getMetadataMap()),
+        List.of());
+  }
+
   static Schema toSchema(List<Column> columns) {
     return new Schema(columns.stream().map(column -> toField(column, true, null)).toList());
   }
@@ -58,28 +119,19 @@ final class ArrowTypes {
         listChildren(type));
   }
 
-  /**
-   * The JDBC driver converts a value to the declared type without a check. It would truncate a
-   * large integer, and it stores milliseconds whatever the unit is.
-   */
+  /** A parameter may have another type, as an integer column may be compared with a larger one. */
   static Schema toParameterSchema(List<SqlType> types) {
     List<Field> fields = new ArrayList<>();
     for (SqlType type : types) {
-      ArrowType exported =
-          type.getChildren().isEmpty()
-              ? toArrowType(toExportedType(type))
-              : ArrowType.Utf8.INSTANCE;
-      ArrowType declared = exported;
-      if (type.isInteger()) {
-        declared = new ArrowType.Int(Long.SIZE, true);
-      } else if (exported instanceof ArrowType.Timestamp timestamp) {
-        declared = new ArrowType.Timestamp(TimeUnit.MILLISECOND, timestamp.getTimezone());
-      } else if (exported instanceof ArrowType.Time) {
-        declared = new ArrowType.Time(TimeUnit.MILLISECOND, Integer.SIZE);
-      } else if (exported instanceof ArrowType.Interval) {
-        declared = ArrowType.Utf8.INSTANCE;
-      }
-      fields.add(Field.nullable("$" + (fields.size() + 1), declared));
+      SqlType declared = type.isInteger() ? SqlType.BIGINT : toExportedType(type);
+      fields.add(
+          Field.nullable(
+              "$" + (fields.size() + 1),
+              type.equals(SqlType.NULL)
+                  ? ArrowType.Null.INSTANCE
+                  : declared.getChildren().isEmpty() && declared.getKind() != SqlType.Kind.INTERVAL
+                      ? toArrowType(declared)
+                      : ArrowType.Utf8.INSTANCE));
     }
     return new Schema(fields);
   }

@@ -34,10 +34,12 @@ final class BatchEncoder implements RowSink {
 
   private final BufferAllocator allocator;
   private final CallableProcess.Call call;
+  private final ClientKind client;
   private @Nullable Schema schema;
   private long rowCount;
 
-  BatchEncoder(BufferAllocator allocator, CallableProcess.Call call) {
+  BatchEncoder(BufferAllocator allocator, CallableProcess.Call call, ClientKind client) {
+    this.client = client;
     this.allocator = allocator;
     this.call = call;
   }
@@ -54,22 +56,26 @@ final class BatchEncoder implements RowSink {
 
   @Override
   public void writeRows(Engine engine, String sql, List<Column> columns) {
+    client.checkColumns(columns);
+    List<Column> exported =
+        columns.stream()
+            .map(
+                column ->
+                    new Column(column.name(), ArrowTypes.toExportedType(column.type(), client)))
+            .toList();
     String items =
         IntStream.range(0, columns.size())
-            .mapToObj(
-                index ->
-                    "CAST(#%s AS %s)"
-                        .formatted(index + 1, ArrowTypes.toExportedType(columns.get(index).type())))
+            .mapToObj(index -> "CAST(#%s AS %s)".formatted(index + 1, exported.get(index).type()))
             .collect(Collectors.joining(", "));
     ClientQueries.exportArrow(
         engine,
         "SELECT " + items + " FROM (" + sql + ")",
         allocator,
         BATCH_ROW_COUNT,
-        reader -> sendBatches((ArrowReader) reader, ArrowTypes.toSchema(columns)));
+        reader -> sendBatches((ArrowReader) reader, ArrowTypes.toSchema(exported), columns));
   }
 
-  private void sendBatches(ArrowReader reader, Schema declared) {
+  private void sendBatches(ArrowReader reader, Schema declared, List<Column> columns) {
     try (reader) {
       VectorSchemaRoot root = reader.getVectorSchemaRoot();
       if (!ArrowTypes.hasSameLayout(root.getSchema().getFields(), declared.getFields())) {
@@ -79,8 +85,8 @@ final class BatchEncoder implements RowSink {
       // A request can be repeated until its first chunk, so the schema waits for the first rows.
       boolean hasBatch = reader.loadNextBatch();
       if (schema == null) {
-        schema = declared;
-        MessageChunks.splitMessage(declared.serializeAsMessage(), call::sendChunk);
+        schema = ArrowTypes.toSchema(columns, client);
+        MessageChunks.splitMessage(schema.serializeAsMessage(), call::sendChunk);
       }
       for (; hasBatch; hasBatch = reader.loadNextBatch()) {
         sendBatch(root);

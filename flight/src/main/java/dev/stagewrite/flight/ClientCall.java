@@ -28,6 +28,7 @@ final class ClientCall implements FlightServerMiddleware {
   private final String token;
   private final String timeZone;
   private final boolean hasPassword;
+  private final ClientKind kind;
 
   /** Authenticates a bearer token, or a token that is the password of any user name. */
   ClientCall(Sessions sessions, CallHeaders headers) {
@@ -43,6 +44,7 @@ final class ClientCall implements FlightServerMiddleware {
               : new String(Base64.getDecoder().decode(credential), UTF_8)
                   .replaceFirst("^[^:]*:", "");
       session = sessions.openSession(token);
+      kind = ClientKind.of(headers);
     } catch (UserAccessException | IllegalArgumentException e) {
       throw CallStatus.UNAUTHENTICATED.withDescription(e.getMessage()).toRuntimeException();
     }
@@ -56,14 +58,26 @@ final class ClientCall implements FlightServerMiddleware {
     return session;
   }
 
+  ClientKind getKind() {
+    return kind;
+  }
+
   String getToken() {
     return token;
   }
 
   /** Returns a script of {@code sql} with a new id. */
   SqlRequest createRequest(String sql) {
+    return createRequest(generateScriptId(), sql);
+  }
+
+  String generateScriptId() {
+    return "flight-" + session.getEnvironment().generateUuid();
+  }
+
+  SqlRequest createRequest(String scriptId, String sql) {
     return new SqlRequest(
-        "flight-" + session.getEnvironment().generateUuid(),
+        scriptId,
         sql,
         Map.of(),
         Map.of(),

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryProcess {
   /** A request, with the rights of its user. */
-  record Call(Request request, @Nullable UserRights rights) {}
+  record Call(Request request, @Nullable UserRights rights, ClientKind client) {}
 
   /** {@code environment} has the user's rights. */
   record Context(
@@ -116,6 +116,6 @@ final class QueryProcess {
                         environment.withRights(call.rights()).openScope(),
                         engines,
                         spareEngine,
-                        new BatchEncoder(allocator, channel))));
+                        new BatchEncoder(allocator, channel, call.client()))));
   }
 }

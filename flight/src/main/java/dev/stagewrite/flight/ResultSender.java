@@ -19,6 +19,7 @@ import org.apache.arrow.flight.BackpressureStrategy;
 import org.apache.arrow.flight.FlightProducer.ServerStreamListener;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BaseVariableWidthVector;
+import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ReadChannel;
@@ -99,7 +100,18 @@ final class ResultSender implements AutoCloseable {
       try (ArrowRecordBatch batch = MessageSerializer.deserializeRecordBatch(channel, allocator)) {
         new VectorLoader(root).load(batch);
       }
+      root.getFieldVectors().forEach(ResultSender::allocateEmptyVectors);
       sendBatch();
+    }
+  }
+
+  /** Arrow sends the first offset of a nested vector without values, even if it has no buffer. */
+  private static void allocateEmptyVectors(FieldVector vector) {
+    if (vector.getValueCount() == 0) {
+      vector.setInitialCapacity(1);
+      vector.allocateNew();
+    } else {
+      vector.getChildrenFromFields().forEach(ResultSender::allocateEmptyVectors);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.process.SupervisedProcess;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
@@ -16,6 +17,7 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.QueryResult;
+import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.StatementDescriber;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.Placeholders;
@@ -23,6 +25,7 @@ import dev.stagewrite.sql.statement.SqlLexer;
 import dev.stagewrite.sql.statement.StatementParser;
 import dev.stagewrite.sql.statement.TokenReader;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,6 +43,15 @@ record StatementExecutor(
     long sizeLimitBytes) {
   private static final List<Column> EXPLAIN_COLUMNS = List.of(new Column("plan", SqlType.VARCHAR));
 
+  /** The failures of a commit that prove that it did not happen. */
+  private static final Set<ErrorCode> DEFINITE_CODES =
+      Set.of(
+          ErrorCode.INVALID_INPUT,
+          ErrorCode.CONFLICT,
+          ErrorCode.VERIFICATION_MISMATCH,
+          ErrorCode.DATA_ERROR,
+          ErrorCode.JOB_ABORTED);
+
   /** Returns the one statement of {@code text}. */
   static String selectStatement(String text) {
     SelectStatement.checkText(text);
@@ -53,7 +65,10 @@ record StatementExecutor(
 
   StatementDescriber.Description describeStatement(
       ClientCall call, String sql, BooleanSupplier isCancelled) {
-    if (StatementParser.isWrite(sql) && new Placeholders(sql).countParameters() == 0) {
+    if (new Placeholders(sql).countParameters() > 0) {
+      call.getKind().checkSupport("parameters");
+    } else if (StatementParser.isWrite(sql)) {
+      call.getKind().checkSupport("writes");
       return new StatementDescriber.Description(List.of(), List.of());
     }
     StatementDescriber.Description description =
@@ -63,6 +78,7 @@ record StatementExecutor(
             StatementDescriber.Description.class,
             isCancelled,
             chunk -> {});
+    call.getKind().checkColumns(description.columns());
     return isExplain(sql)
         ? new StatementDescriber.Description(EXPLAIN_COLUMNS, description.parameterTypes())
         : description;
@@ -81,7 +97,9 @@ record StatementExecutor(
     if (isExplain(sql)) {
       String plan =
           Json.MAPPER
-              .valueToTree(runScript(call, sql, sender::isCancelled).explanation())
+              .valueToTree(
+                  runScript(call, SqlSubmission.of(call.createRequest(sql)), sender::isCancelled)
+                      .explanation())
               .toPrettyString();
       sender.sendRows(ArrowTypes.toSchema(EXPLAIN_COLUMNS), List.of(List.of(plan)));
       return;
@@ -115,11 +133,11 @@ record StatementExecutor(
   }
 
   /** Runs a statement that writes, and returns the rows that it added, changed or deleted. */
-  long runUpdate(ClientCall call, String sql, BooleanSupplier isCancelled) {
+  long runUpdate(ClientCall call, String scriptId, String sql, BooleanSupplier isCancelled) {
     if (!StatementParser.isWrite(sql)) {
       throw StagewriteException.ofInvalidInput("The statement changes nothing; run it as a query");
     }
-    JobProgress job = runScript(call, sql, isCancelled).job();
+    JobProgress job = runWrite(call, call.createRequest(scriptId, sql), isCancelled).job();
     CommitResult commit = job == null ? null : job.result();
     if (commit == null) {
       return 0;
@@ -131,12 +149,43 @@ record StatementExecutor(
         : commit.rowCount();
   }
 
+  /**
+   * Stages a write, and commits it only if its client is still connected. Nothing else would stop
+   * it, since a successor continues the jobs of a coordinator that has ended.
+   */
+  private StatementResult runWrite(
+      ClientCall call, SqlRequest script, BooleanSupplier isCancelled) {
+    SqlSubmission submission = SqlSubmission.of(script).withAbortOnFailure();
+    boolean mayHaveCommitted = false;
+    try {
+      JobProgress staged = runScript(call, submission.withoutCommit(), isCancelled).job();
+      if (staged != null && isCancelled.getAsBoolean()) {
+        new ActiveCoordinator(call, clientFactory).abortJob(staged.key());
+      }
+      checkNotCancelled(isCancelled);
+      mayHaveCommitted = true;
+      return runScript(call, submission, isCancelled);
+    } catch (StagewriteException e) {
+      // Stagewrite's driver reports an unknown outcome unless it finds this phrase.
+      throw mayHaveCommitted && !DEFINITE_CODES.contains(e.getCode())
+          ? new StagewriteException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "Job '%s' may have committed: %s".formatted(script.formatJobId(1), e.getMessage()),
+              e)
+          : new StagewriteException(
+              e.getCode(),
+              "Job '%s' published nothing: %s".formatted(script.formatJobId(1), e.getMessage()),
+              e);
+    }
+  }
+
   /** A cancelled write is aborted as soon as its job exists, unless it has committed. */
-  private StatementResult runScript(ClientCall call, String sql, BooleanSupplier isCancelled) {
+  private StatementResult runScript(
+      ClientCall call, SqlSubmission submission, BooleanSupplier isCancelled) {
     ActiveCoordinator coordinator = new ActiveCoordinator(call, clientFactory);
     checkNotCancelled(isCancelled);
     return coordinator.runScript(
-        SqlSubmission.of(call.createRequest(sql)).withAbortOnFailure(),
+        submission,
         state -> {
           JobProgress job = state.job();
           if (!state.isFinished() && job != null && isCancelled.getAsBoolean()) {
@@ -162,7 +211,7 @@ record StatementExecutor(
       BooleanSupplier isCancelled,
       Consumer<byte[]> chunkConsumer) {
     return process.sendRequest(
-        new QueryProcess.Call(request, call.getSession().getRights()),
+        new QueryProcess.Call(request, call.getSession().getRights(), call.getKind()),
         resultType,
         isCancelled,
         chunkConsumer);

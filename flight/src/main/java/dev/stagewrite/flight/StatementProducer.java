@@ -1,15 +1,14 @@
 package dev.stagewrite.flight;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.query.statement.StatementDescriber;
-import dev.stagewrite.sql.statement.Placeholders;
 import dev.stagewrite.sql.statement.StatementParser;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightEndpoint;
@@ -33,31 +32,10 @@ import org.apache.arrow.flight.sql.impl.FlightSql.TicketStatementQuery;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 
-/**
- * Runs statements. A handle or a ticket is the statement's text, with its values once they are
- * bound. So it carries no right, and is valid on every coordinator unless {@link
- * RepeatedWriteGuard} checks it.
- */
+/** Runs statements. A handle is a {@link StatementHandle}, and a ticket is a query's text. */
 final class StatementProducer extends MetadataProducer {
   private final BufferAllocator allocator;
   private final StatementExecutor statements;
-  private final RepeatedWriteGuard repeatedWrites = new RepeatedWriteGuard();
-
-  /** Binding returns a new handle, which a client may bind again. */
-  private record Handle(UUID id, String sql, List<List<String>> parameterRows) {
-    static Handle decode(ByteString bytes) {
-      return Json.decodeValue(bytes.toByteArray(), Handle.class);
-    }
-
-    ByteString encode() {
-      return ByteString.copyFrom(Json.encodeValue(this));
-    }
-
-    List<String> listStatements() {
-      return new Placeholders(sql)
-          .bindRows(parameterRows.isEmpty() ? List.of(List.of()) : parameterRows);
-    }
-  }
 
   StatementProducer(BufferAllocator allocator, StatementExecutor statements) {
     super(allocator, statements);
@@ -65,8 +43,8 @@ final class StatementProducer extends MetadataProducer {
     this.statements = statements;
   }
 
-  private static Handle createHandle(String text) {
-    return new Handle(UUID.randomUUID(), StatementExecutor.selectStatement(text), List.of());
+  private static StatementHandle createHandle(CallContext context, String text) {
+    return StatementHandle.parseText(ClientCall.of(context).getKind(), text);
   }
 
   @Override
@@ -74,17 +52,16 @@ final class StatementProducer extends MetadataProducer {
       ActionCreatePreparedStatementRequest request,
       CallContext context,
       StreamListener<Result> listener) {
-    Handle handle = FlightErrors.convertFailure(() -> createHandle(request.getQuery()));
+    StatementHandle handle =
+        FlightErrors.convertFailure(() -> createHandle(context, request.getQuery()));
     StatementDescriber.Description description = describeStatement(context, () -> handle);
-    if (StatementParser.isWrite(handle.sql()) && !description.parameterTypes().isEmpty()) {
-      repeatedWrites.addStatement(handle.id());
-    }
     ActionCreatePreparedStatementResult result =
         ActionCreatePreparedStatementResult.newBuilder()
             .setPreparedStatementHandle(handle.encode())
             .setDatasetSchema(
                 ByteString.copyFrom(
-                    ArrowTypes.toSchema(description.columns()).serializeAsMessage()))
+                    ArrowTypes.toSchema(description.columns(), ClientCall.of(context).getKind())
+                        .serializeAsMessage()))
             .setParameterSchema(
                 ByteString.copyFrom(
                     ArrowTypes.toParameterSchema(description.parameterTypes())
@@ -99,9 +76,6 @@ final class StatementProducer extends MetadataProducer {
       ActionClosePreparedStatementRequest request,
       CallContext context,
       StreamListener<Result> listener) {
-    repeatedWrites.removeStatement(
-        FlightErrors.convertFailure(() -> Handle.decode(request.getPreparedStatementHandle()))
-            .id());
     listener.onCompleted();
   }
 
@@ -110,7 +84,7 @@ final class StatementProducer extends MetadataProducer {
       CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
     return new SchemaResult(
         ArrowTypes.toSchema(
-            describeStatement(context, () -> createHandle(command.getQuery())).columns()));
+            describeStatement(context, () -> createHandle(context, command.getQuery())).columns()));
   }
 
   @Override
@@ -118,37 +92,41 @@ final class StatementProducer extends MetadataProducer {
       CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
     return new SchemaResult(
         ArrowTypes.toSchema(
-            describeStatement(context, () -> Handle.decode(command.getPreparedStatementHandle()))
+            describeStatement(
+                    context, () -> StatementHandle.decode(command.getPreparedStatementHandle()))
                 .columns()));
   }
 
   private StatementDescriber.Description describeStatement(
-      CallContext context, Supplier<Handle> handle) {
+      CallContext context, Supplier<StatementHandle> handle) {
     return FlightErrors.convertFailure(
         () ->
             statements.describeStatement(
-                ClientCall.of(context), handle.get().sql(), context::isCancelled));
+                ClientCall.of(context), handle.get().formatFirstStatement(), context::isCancelled));
   }
 
   @Override
   public FlightInfo getFlightInfoStatement(
       CommandStatementQuery command, CallContext context, FlightDescriptor descriptor) {
     return FlightErrors.convertFailure(
-        () -> createInfo(createHandle(command.getQuery()), context, descriptor));
+        () -> createInfo(createHandle(context, command.getQuery()), context, descriptor));
   }
 
   @Override
   public FlightInfo getFlightInfoPreparedStatement(
       CommandPreparedStatementQuery command, CallContext context, FlightDescriptor descriptor) {
     return FlightErrors.convertFailure(
-        () -> createInfo(Handle.decode(command.getPreparedStatementHandle()), context, descriptor));
+        () ->
+            createInfo(
+                StatementHandle.decode(command.getPreparedStatementHandle()), context, descriptor));
   }
 
   /**
    * A query runs when its ticket is read, which is the call that JDBC can cancel. A write runs now,
    * because a client may read its ticket twice or never.
    */
-  private FlightInfo createInfo(Handle handle, CallContext context, FlightDescriptor descriptor) {
+  private FlightInfo createInfo(
+      StatementHandle handle, CallContext context, FlightDescriptor descriptor) {
     List<String> queries =
         StatementParser.isWrite(handle.sql())
             ? List.of("SELECT CAST(" + runUpdates(handle, context) + " AS BIGINT) AS row_count")
@@ -200,13 +178,7 @@ final class StatementProducer extends MetadataProducer {
       FlightStream stream,
       StreamListener<PutResult> listener) {
     return createUpdateTask(
-        context,
-        listener,
-        () -> {
-          Handle handle = bindParameters(command.getPreparedStatementHandle(), stream);
-          repeatedWrites.checkValues(handle.id(), handle.parameterRows());
-          return handle;
-        });
+        context, listener, () -> bindParameters(command.getPreparedStatementHandle(), stream));
   }
 
   @Override
@@ -215,16 +187,15 @@ final class StatementProducer extends MetadataProducer {
       CallContext context,
       FlightStream stream,
       StreamListener<PutResult> listener) {
-    return createUpdateTask(context, listener, () -> createHandle(command.getQuery()));
+    return createUpdateTask(context, listener, () -> createHandle(context, command.getQuery()));
   }
 
-  private static Handle bindParameters(ByteString handle, FlightStream stream) {
-    Handle unbound = Handle.decode(handle);
-    return new Handle(unbound.id(), unbound.sql(), ParameterLiterals.readRows(stream));
+  private static StatementHandle bindParameters(ByteString handle, FlightStream stream) {
+    return StatementHandle.decode(handle).withParameterRows(ParameterLiterals.readRows(stream));
   }
 
   private Runnable createUpdateTask(
-      CallContext context, StreamListener<PutResult> listener, Supplier<Handle> handle) {
+      CallContext context, StreamListener<PutResult> listener, Supplier<StatementHandle> handle) {
     return createPutTask(
         listener,
         () ->
@@ -233,13 +204,19 @@ final class StatementProducer extends MetadataProducer {
                 .build());
   }
 
-  private long runUpdates(Handle handle, CallContext context) {
+  private long runUpdates(StatementHandle handle, CallContext context) {
     List<String> updates = handle.listStatements();
+    ClientCall call = ClientCall.of(context);
+    String scriptId = requireNonNullElseGet(handle.scriptId(), call::generateScriptId);
     long rowCount = 0;
     for (int index = 0; index < updates.size(); index++) {
       try {
         rowCount +=
-            statements.runUpdate(ClientCall.of(context), updates.get(index), context::isCancelled);
+            statements.runUpdate(
+                call,
+                index == 0 ? scriptId : scriptId + "." + (index + 1),
+                updates.get(index),
+                context::isCancelled);
       } catch (StagewriteException e) {
         throw index == 0
             ? e

@@ -25,6 +25,8 @@ final class FlightFixture implements AutoCloseable {
   private final ClusterFixture cluster;
   private final List<FlightSqlServer> servers = new ArrayList<>();
 
+  private volatile boolean isDisconnected;
+
   FlightFixture(Path directory) {
     cluster = new ClusterFixture(directory);
   }
@@ -56,15 +58,26 @@ final class FlightFixture implements AutoCloseable {
                 new Sessions(coordinator, settings, users),
                 new CallableProcess.Limits(2L << 30, Duration.ofMinutes(5)),
                 Map.of(Environment.WAREHOUSE_VARIABLE, cluster.getWarehouse().uri()),
-                token ->
-                    new CoordinatorClient(
-                        new ClusterAccess(List.copyOf(cluster.getEndpoints()), token, null)),
+                this::createClient,
                 sizeLimitBytes));
     servers.add(server);
-    return "jdbc:arrow-flight-sql://127.0.0.1:"
+    return "jdbc:stagewrite://127.0.0.1:"
         + server.getPort()
         + "/?useEncryption="
         + (certificate != null);
+  }
+
+  /** Fails every later call of a server to another coordinator, as the server's end would. */
+  void disconnectServers() {
+    isDisconnected = true;
+  }
+
+  private CoordinatorClient createClient(String token) {
+    if (isDisconnected) {
+      throw new IllegalStateException("The server has ended");
+    }
+    return new CoordinatorClient(
+        new ClusterAccess(List.copyOf(cluster.getEndpoints()), token, null));
   }
 
   /** Returns the URL of a new server, with the administrator's token. */

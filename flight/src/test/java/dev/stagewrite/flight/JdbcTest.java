@@ -58,7 +58,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Uses a cluster through Arrow's JDBC driver. */
+/** Uses a cluster through the JDBC driver. */
 class JdbcTest {
   private static final String ENDLESS_QUERY = "FROM range(1_000_000_000_000)";
 
@@ -112,10 +112,10 @@ class JdbcTest {
         TIME '01:02:03.456' => 01:02:03.456
         TIMESTAMP '2027-01-02 03:04:05.678901' => 2027-01-02 03:04:05.678901
         '2027-01-02 03:04:05.678901234'::TIMESTAMP_NS => 2027-01-02 03:04:05.678901234
-        '2027-01-02 03:04:05'::TIMESTAMP_S => 2027-01-02 03:04:05.0
-        TIMESTAMPTZ '2027-01-02 03:04:05.5+02' => 2027-01-02 01:04:05.5
+        '2027-01-02 03:04:05'::TIMESTAMP_S => 2027-01-02 03:04:05
+        TIMESTAMPTZ '2027-01-02 03:04:05.5+02' => 2027-01-02 01:04:05.5+00
         '01:02:03+02'::TIMETZ => 01:02:03+02
-        INTERVAL '1 month 2 days 3 seconds' => P1M2DT3S
+        INTERVAL '1 month 2 days 3 seconds' => 1 month 2 days 00:00:03
         'Zürich ''NULL'' 🚚' => Zürich 'NULL' 🚚
         'ab'::BLOB => ab
         '00000000-0000-0000-0000-00000000002a'::UUID => 00000000-0000-0000-0000-00000000002a
@@ -127,6 +127,8 @@ class JdbcTest {
         ['a, b', NULL, 'NULL', ' ', '', '[\\'] => ["a, b",null,"NULL"," ","","[\\\\"]
         [1, 2]::UTINYINT[2] => [1,2]
         {'k': [{'n': 1.5}], 'e': 'a'::ENUM('a')} => {"k":[{"n":1.5}],"e":"a"}
+        json_extract('["12", 12, null]', '$[*]') => ["\\"12\\"","12","null"]
+        [DATE '2027-01-02'] => [2027-01-02]
         MAP {'a=': 1} => {"a=":1}
         """
             .split("\n")) {
@@ -159,7 +161,7 @@ class JdbcTest {
         insert.setBoolean(9, id == 1);
         insert.addBatch();
       }
-      assertThat(insert.executeBatch()).containsExactly(3);
+      assertThat(insert.executeBatch()).hasSize(3);
     }
     assertThat(fixture.getCluster().getTable("shop/bound").loadHead().metadata().snapshots())
         .hasSize(2);
@@ -206,27 +208,6 @@ class JdbcTest {
     assertThat(queryRows(standbyConnection, "SELECT count(*), sum(id) FROM shop.counted"))
         .containsExactly("11|28");
     assertThat(queryRows(standbyConnection, "EXPLAIN FROM shop.counted").get(0)).contains("stages");
-  }
-
-  /** For an empty batch, the driver sends the values of the previous call again. */
-  @Test
-  void neverWritesThePreviousBatchAgainForAnEmptyOne() throws SQLException {
-    runUpdate(connection, "CREATE TABLE shop.flushed (id BIGINT)");
-    String sql = "INSERT INTO shop.flushed VALUES (?)";
-    try (PreparedStatement insert = connection.prepareStatement(sql);
-        PreparedStatement other = connection.prepareStatement(sql)) {
-      for (int id : List.of(1, 2, 1)) {
-        insert.setInt(1, id);
-        insert.addBatch();
-        insert.executeBatch();
-      }
-      assertThatThrownBy(insert::executeBatch).hasStackTraceContaining("empty batch");
-      other.setInt(1, 1);
-      other.executeUpdate();
-    }
-
-    assertThat(queryRows(connection, "FROM shop.flushed ORDER BY id"))
-        .containsExactly("1", "1", "1", "2");
   }
 
   /** Its client cannot resume it, and an open job delays the table's maintenance for a week. */
@@ -353,10 +334,19 @@ class JdbcTest {
   }
 
   @Test
+  void dividesABatchWithASparseNestedList() throws SQLException {
+    assertThat(
+            queryRows(
+                connection,
+                "SELECT repeat('x', 400) || id, CASE WHEN id = 0 THEN [[id]] END FROM range(10_000) AS r(id)"))
+        .hasSize(10_000);
+  }
+
+  @Test
   void reportsFailuresBeforeAndAfterTheFirstRow() {
     assertThatThrownBy(() -> queryRows(connection, "SELECT missing FROM shop.one"))
         .hasStackTraceContaining("\"missing\" not found");
-    assertThatThrownBy(() -> connection.prepareStatement("SELECT ?, $1"))
+    assertThatThrownBy(() -> connection.prepareStatement("SELECT ?, $1").getMetaData())
         .hasStackTraceContaining("expected either only ?");
     assertThatThrownBy(() -> queryRows(connection, "SELECT 1; SELECT 2"))
         .hasStackTraceContaining("has 2 statements");
@@ -366,7 +356,7 @@ class JdbcTest {
                     connection,
                     "SELECT CASE WHEN range = 2_000_000 THEN error('late') ELSE range END "
                         + ENDLESS_QUERY))
-        .hasStackTraceContaining("INVALID_ARGUMENT: Invalid Input Error: late");
+        .hasStackTraceContaining("Invalid Input Error: late");
   }
 
   /** A query that ignored its cancellation would keep one of the server's 64 streams. */
@@ -480,7 +470,7 @@ class JdbcTest {
               queryRows(
                   client,
                   "SELECT TIMESTAMPTZ '2027-01-01 20:00:00+00'::DATE, TIMESTAMPTZ '2027-01-01 09:00:00'"))
-          .containsExactly("2027-01-02|2027-01-01 00:00:00.0");
+          .containsExactly("2027-01-02|2027-01-01 00:00:00+00");
     }
   }
 
@@ -514,7 +504,10 @@ class JdbcTest {
       assertThatThrownBy(() -> queryRows(analyst, "FROM secret.salaries"))
           .hasStackTraceContaining("may not read");
       assertThatThrownBy(
-              () -> analyst.prepareStatement("FROM read_text('missing.txt') WHERE size = ?"))
+              () ->
+                  analyst
+                      .prepareStatement("FROM read_text('missing.txt') WHERE size = ?")
+                      .getMetaData())
           .hasStackTraceContaining("may read only its inputs");
       assertThatThrownBy(() -> runUpdate(analyst, "DELETE FROM shop.one"))
           .hasStackTraceContaining("may not write");

@@ -98,7 +98,7 @@ public record ClusterDescription(
                 UUID.randomUUID().toString()));
     variables.put(
         "STAGEWRITE_SQL_URL",
-        "jdbc:arrow-flight-sql://" + HOST + ":" + sqlPort + "/?useEncryption=false&token=" + token);
+        "jdbc:stagewrite://" + HOST + ":" + sqlPort + "/?useEncryption=false&token=" + token);
     return new ClusterDescription(FORMAT_VERSION, nodes, variables);
   }
 

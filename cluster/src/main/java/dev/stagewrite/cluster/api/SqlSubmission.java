@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param incremental present if CREATE TABLE AS recomputes only what the changes of its inputs
  *     affect
  * @param shouldAbortOnFailure whether a failed job is aborted, for a client that never resumes one
+ * @param shouldOnlyStage whether a write stops before it changes anything that readers see
  */
 public record SqlSubmission(
     SqlRequest script,
@@ -21,7 +22,8 @@ public record SqlSubmission(
     boolean shouldRestart,
     int priority,
     @Nullable IncrementalMode incremental,
-    boolean shouldAbortOnFailure) {
+    boolean shouldAbortOnFailure,
+    boolean shouldOnlyStage) {
 
   /** Refuses a submission without a script. */
   public SqlSubmission {
@@ -35,7 +37,7 @@ public record SqlSubmission(
       boolean shouldRestart,
       int priority,
       @Nullable IncrementalMode incremental) {
-    this(script, statementNumber, shouldRestart, priority, incremental, false);
+    this(script, statementNumber, shouldRestart, priority, incremental, false, false);
   }
 
   /** Returns the submission of the script's first statement, with default settings. */
@@ -45,11 +47,18 @@ public record SqlSubmission(
 
   /** Returns a copy whose job is aborted if it fails. */
   public SqlSubmission withAbortOnFailure() {
-    return new SqlSubmission(script, statementNumber, shouldRestart, priority, incremental, true);
+    return new SqlSubmission(
+        script, statementNumber, shouldRestart, priority, incremental, true, shouldOnlyStage);
+  }
+
+  /** Returns a copy that only stages a write. This submission then completes it. */
+  public SqlSubmission withoutCommit() {
+    return new SqlSubmission(
+        script, statementNumber, shouldRestart, priority, incremental, shouldAbortOnFailure, true);
   }
 
   SqlSubmission withStatementNumber(int value) {
     return new SqlSubmission(
-        script, value, shouldRestart, priority, incremental, shouldAbortOnFailure);
+        script, value, shouldRestart, priority, incremental, shouldAbortOnFailure, shouldOnlyStage);
   }
 }

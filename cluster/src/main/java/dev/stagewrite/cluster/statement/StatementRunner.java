@@ -103,6 +103,11 @@ record StatementRunner(
       return StatementResult.ofExplanation(
           jobs.explainQuery(applyIncremental(submission, explain.request())));
     }
+    if (submission.shouldOnlyStage()) {
+      return plan instanceof StatementPlan.RunJob
+          ? applyPlan(submission, request, plan, progress)
+          : StatementResult.ofMessage("The statement has nothing to stage");
+    }
     progress.recordStart(
         number, plan instanceof StatementPlan.ApplyChange apply ? apply.change() : null);
     if (progress.hasFinished(number)) {
@@ -189,10 +194,12 @@ record StatementRunner(
     JobSubmission job =
         JobSubmission.of(resumed.orElse(applyIncremental(submission, plan.request())))
             .withRestart(submission.shouldRestart())
-            .withPriority(submission.priority());
-    if (submission.script().listStatements().stream()
-        .skip(number)
-        .noneMatch(sql -> new TokenReader(sql).skipPhrase("DROP TABLE"))) {
+            .withPriority(submission.priority())
+            .withCommit(!submission.shouldOnlyStage());
+    if (submission.shouldOnlyStage()
+        || submission.script().listStatements().stream()
+            .skip(number)
+            .noneMatch(sql -> new TokenReader(sql).skipPhrase("DROP TABLE"))) {
       return describeJob(jobs.runJob(job, listener));
     }
     return runJobBeforeDrop(submission, job, resumed.isPresent(), progress);

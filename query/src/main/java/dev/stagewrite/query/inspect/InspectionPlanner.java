@@ -9,6 +9,7 @@ import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.ScratchDirectory;
+import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.planner.QueryPlanner;
 import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Defines the job of an {@link Inspection}. */
 public final class InspectionPlanner {
@@ -73,8 +75,11 @@ public final class InspectionPlanner {
       JobDefinition job =
           query.defineJob(
               new QueryPlanner(environment, slotCount),
-              "SELECT CAST(COLUMNS(*) AS VARCHAR) FROM (FROM (%s)%s)"
-                  .formatted(sql, formatLimit(engine, sql, query.getRowLimit())),
+              "SELECT %s FROM (FROM (%s)%s)"
+                  .formatted(
+                      formatItems(columns, query.getRowLimit()),
+                      sql,
+                      formatLimit(engine, sql, query.getRowLimit())),
               sources);
       return new JobDefinition(
           job.mode(),
@@ -86,5 +91,33 @@ public final class InspectionPlanner {
           Map.of(COLUMNS_ATTACHMENT, Payload.of(Json.encodeValue(columns))),
           Map.of());
     }
+  }
+
+  /**
+   * A streamed result is parsed from the job's text, which would remove the quotes of a JSON string
+   * inside a list, a struct or a map. So it is staged as the string that the client gets.
+   */
+  private static String formatItems(List<Column> columns, int rowLimit) {
+    if (rowLimit != Inspection.NO_ROW_LIMIT
+        || columns.stream().allMatch(column -> replaceJson(column.type()).equals(column.type()))) {
+      return "CAST(COLUMNS(*) AS VARCHAR)";
+    }
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            index -> {
+              SqlType type = columns.get(index).type();
+              String value =
+                  replaceJson(type).equals(type)
+                      ? "#" + (index + 1)
+                      : "CAST(#%d AS %s)".formatted(index + 1, replaceJson(type));
+              return "CAST(%s AS VARCHAR) AS c%d".formatted(value, index);
+            })
+        .collect(Collectors.joining(", "));
+  }
+
+  private static SqlType replaceJson(SqlType type) {
+    return type.getKind() == SqlType.Kind.JSON
+        ? SqlType.VARCHAR
+        : type.mapChildren(InspectionPlanner::replaceJson);
   }
 }

@@ -1,5 +1,7 @@
 package dev.stagewrite.query.statement;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -57,10 +59,30 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
     if (StatementParser.isWrite(request.sql())) {
       return new Description(List.of(), types);
     }
+    try {
+      return describeQuery(request, placeholders, types);
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT || !types.contains(SqlType.VARCHAR)) {
+        throw e;
+      }
+      // A parameter without a type, such as an operand of arithmetic, need not be a string.
+      return describeQuery(
+          request,
+          placeholders,
+          types.stream().map(type -> type.equals(SqlType.VARCHAR) ? SqlType.NULL : type).toList());
+    }
+  }
+
+  private Description describeQuery(
+      SqlRequest request, Placeholders placeholders, List<SqlType> types) {
     StatementPlan plan =
         planText(
             request,
-            placeholders.bindExpressions(index -> "CAST(NULL AS " + types.get(index) + ")"));
+            placeholders.bindExpressions(
+                index ->
+                    types.get(index).equals(SqlType.NULL)
+                        ? "NULL"
+                        : "CAST(NULL AS " + types.get(index) + ")"));
     return new Description(
         plan instanceof StatementPlan.RunQuery query
             ? describeColumns(query.request())

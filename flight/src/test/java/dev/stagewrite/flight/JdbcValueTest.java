@@ -1,0 +1,268 @@
+package dev.stagewrite.flight;
+
+import static dev.stagewrite.flight.FlightFixture.queryRows;
+import static dev.stagewrite.flight.FlightFixture.readRows;
+import static dev.stagewrite.flight.FlightFixture.runUpdate;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.cluster.coordinator.Coordinator;
+import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.query.inspect.InspectionCluster;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Date;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Time;
+import java.sql.Timestamp;
+import java.sql.Types;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.util.Calendar;
+import java.util.List;
+import java.util.TimeZone;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The driver gives the right value or throws, in every time zone. */
+class JdbcValueTest {
+  private static final TimeZone ORIGINAL_ZONE = TimeZone.getDefault();
+
+  private static FlightFixture fixture;
+  private static String url;
+  private static Connection connection;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws SQLException {
+    fixture = new FlightFixture(directory);
+    Coordinator coordinator = fixture.getCluster().startCoordinator();
+    fixture.getCluster().startWorker(2);
+    url = fixture.startServer(coordinator, InspectionCluster.MINIMUM_SIZE_BYTES);
+    connection = DriverManager.getConnection(url);
+    runUpdate(connection, "CREATE TABLE shop.lines AS FROM range(4) AS r(quantity)");
+  }
+
+  @AfterEach
+  void restoreTimeZone() {
+    TimeZone.setDefault(ORIGINAL_ZONE);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    connection.close();
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"America/New_York", "Asia/Kathmandu", "Pacific/Kiritimati"})
+  void storesAndReadsTimesInTheZoneOfTheJvm(String zone) throws SQLException {
+    TimeZone.setDefault(TimeZone.getTimeZone(zone));
+    String table = "shop." + zone.replace('/', '_');
+    runUpdate(
+        connection,
+        "CREATE TABLE %s (sent TIMESTAMPTZ, due TIMESTAMP, day DATE, hour TIME)".formatted(table));
+    Timestamp sent = Timestamp.from(Instant.parse("2027-11-07T06:30:00.123456Z"));
+    Timestamp due = Timestamp.valueOf("0001-01-01 23:59:59.999999");
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO " + table + " VALUES (?, ?, ?, ?)")) {
+      insert.setTimestamp(1, sent);
+      insert.setTimestamp(2, due);
+      insert.setDate(3, Date.valueOf("9999-12-31"));
+      insert.setTime(4, Time.valueOf("23:30:00"));
+      insert.executeUpdate();
+    }
+
+    assertThat(queryRows(connection, "SELECT COLUMNS(*)::VARCHAR FROM " + table))
+        .containsExactly(
+            "2027-11-07 06:30:00.123456+00|0001-01-01 23:59:59.999999|9999-12-31|23:30:00");
+    try (PreparedStatement query =
+        connection.prepareStatement("FROM " + table + " WHERE sent = ? AND due = ?")) {
+      query.setTimestamp(1, sent);
+      query.setTimestamp(2, due);
+      ResultSet result = query.executeQuery();
+      assertThat(result.next()).isTrue();
+      assertThat(List.of(result.getObject(1), result.getObject("due"))).containsExactly(sent, due);
+      assertThat(result.getDate(3)).isEqualTo(Date.valueOf("9999-12-31"));
+      assertThat(result.getTime(4)).isEqualTo(Time.valueOf("23:30:00"));
+      assertThat(result.getObject(1, OffsetDateTime.class).toInstant()).isEqualTo(sent.toInstant());
+      assertThat(result.getMetaData().getColumnType(1)).isEqualTo(Types.TIMESTAMP_WITH_TIMEZONE);
+    }
+  }
+
+  @Test
+  void refusesTimesThatTheZoneOfTheJvmMakesAmbiguous() throws SQLException {
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+    try (PreparedStatement query = connection.prepareStatement("SELECT ?")) {
+      assertThatThrownBy(() -> query.setTimestamp(1, Timestamp.valueOf("2027-01-09 12:00:00")))
+          .hasMessageContaining("could be the local time");
+      query.setObject(1, LocalDateTime.parse("2027-03-28T02:30:00.000000001"));
+      ResultSet result = query.executeQuery();
+      result.next();
+
+      assertThatThrownBy(() -> result.getTimestamp(1)).hasMessageContaining("Europe/Berlin");
+      assertThat(result.getTimestamp(1, Calendar.getInstance(TimeZone.getTimeZone("UTC"))))
+          .isEqualTo(Timestamp.from(Instant.parse("2027-03-28T02:30:00.000000001Z")));
+    }
+  }
+
+  @Test
+  void returnsEveryParameterUnchanged() throws SQLException {
+    for (Object value :
+        List.of(
+            "it's\u00a0\\ ?\n,",
+            "",
+            Long.MIN_VALUE,
+            new BigInteger("9".repeat(38)),
+            new BigDecimal("-0.000000000000000000000000000000000001"),
+            Double.MIN_VALUE,
+            Float.NaN,
+            true,
+            new byte[] {0, -1},
+            LocalDate.of(-43, 3, 15),
+            LocalDate.of(200_000, 1, 1),
+            LocalTime.MAX,
+            LocalDateTime.parse("1969-12-31T23:59:59.999999"),
+            Instant.parse("2027-01-09T12:00:00.000001Z"))) {
+      try (PreparedStatement query = connection.prepareStatement("SELECT ?")) {
+        query.setObject(1, value);
+        ResultSet result = query.executeQuery();
+        result.next();
+
+        assertThat(result.getObject(1, value.getClass())).isEqualTo(value);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.5, 2", "10000000000000000000, 0", "-1E+3, 4"})
+  void comparesAnIntegerColumnWithTheWholeParameter(BigDecimal value, String expectedCount)
+      throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement("SELECT count(*) FROM shop.lines WHERE quantity >= ?")) {
+      query.setBigDecimal(1, value);
+
+      assertThat(readRows(query.executeQuery())).containsExactly(expectedCount);
+    }
+  }
+
+  @Test
+  void bindsAnOperandAndAVersion() throws SQLException {
+    new VersionManager(fixture.getCluster().getTable("shop/lines")).createTag("night", null, false);
+    try (PreparedStatement product =
+            connection.prepareStatement("SELECT max(quantity * ?) FROM shop.lines");
+        PreparedStatement tagged =
+            connection.prepareStatement("SELECT count(*) FROM shop.lines AT (VERSION => ?)")) {
+      assertThat(product.getParameterMetaData().getParameterType(1)).isEqualTo(Types.NULL);
+      product.setBigDecimal(1, new BigDecimal("2.50"));
+      tagged.setString(1, "night");
+
+      assertThat(readRows(product.executeQuery())).containsExactly("7.50");
+      assertThat(readRows(tagged.executeQuery())).containsExactly("4");
+    }
+  }
+
+  @Test
+  void gettersRefuseAValueThatTheirTypeLacks() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet result =
+          statement.executeQuery(
+              "SELECT 4294967297, 1.5, 'infinity'::DATE, TIME '24:00:00', to_hours(3000000), NULL::DATE");
+      result.next();
+
+      assertThatThrownBy(() -> result.getInt(1)).hasMessageContaining("4294967297");
+      assertThatThrownBy(() -> result.getLong(2)).hasMessageContaining("1.5");
+      assertThatThrownBy(() -> result.getDate(3)).hasMessageContaining("infinity");
+      assertThatThrownBy(() -> result.getLong(3)).isInstanceOf(SQLException.class);
+      assertThatThrownBy(() -> result.getTime(4)).hasMessageContaining("24:00:00");
+      assertThat(result.getString(5)).isEqualTo("3000000:00:00");
+      assertThat(result.getDate(6)).isNull();
+      assertThat(result.wasNull()).isTrue();
+    }
+  }
+
+  @Test
+  void emptyResultHasEachColumnOnce() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      assertThat(
+              statement.executeQuery("FROM shop.lines WHERE false").getMetaData().getColumnCount())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void batchesWriteEachRowOnce() throws SQLException {
+    runUpdate(connection, "CREATE TABLE shop.flushed (id BIGINT)");
+    try (PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO shop.flushed VALUES (?)");
+        PreparedStatement constant =
+            connection.prepareStatement("INSERT INTO shop.flushed VALUES (2)");
+        Statement plain = connection.createStatement()) {
+      insert.setInt(1, 1);
+      for (int repetition = 0; repetition < 2; repetition++) {
+        insert.addBatch();
+        assertThat(insert.executeBatch()).containsExactly(1);
+        assertThat(insert.executeBatch()).isEmpty();
+        constant.addBatch();
+      }
+      constant.executeBatch();
+      plain.addBatch("INSERT INTO shop.flushed VALUES (3), (4)");
+      assertThat(plain.executeBatch()).containsExactly(2);
+    }
+
+    assertThat(queryRows(connection, "FROM shop.flushed ORDER BY id"))
+        .containsExactly("1", "1", "2", "2", "3", "4");
+  }
+
+  @Test
+  void refusesAWriteThatItCannotRunAsAsked() throws SQLException {
+    String delete = "DELETE FROM shop.lines";
+    try (Connection client = DriverManager.getConnection(url);
+        PreparedStatement update =
+            client.prepareStatement("UPDATE shop.lines SET quantity = ? + ?")) {
+      assertThatThrownBy(() -> client.setSchema("staging")).hasMessageContaining("Qualify");
+      assertThatThrownBy(() -> queryRows(client, delete)).hasMessageContaining("was not run");
+      update.setInt(2, 1);
+      assertThatThrownBy(update::executeUpdate).hasMessageContaining("Parameter 1 has no value");
+      update.clearParameters();
+      update.setInt(1, 1);
+      assertThatThrownBy(update::executeUpdate).hasMessageContaining("has 2 parameters");
+      client.setReadOnly(true);
+      assertThatThrownBy(() -> runUpdate(client, delete)).hasMessageContaining("readOnly=true");
+      client.setReadOnly(false);
+      client.setAutoCommit(false);
+      assertThatThrownBy(() -> runUpdate(client, delete)).hasMessageContaining("autoCommit=false");
+
+      assertThat(queryRows(client, "SELECT sum(quantity) FROM shop.lines")).containsExactly("6");
+    }
+  }
+
+  @Test
+  void refusesArrowsDriverWhatItHandlesWrongly() throws SQLException {
+    try (Connection client =
+        DriverManager.getConnection(url.replace("jdbc:stagewrite", "jdbc:arrow-flight-sql"))) {
+      for (String sql :
+          List.of(
+              "DELETE FROM shop.lines", "SELECT ?", "SELECT [TIMESTAMP '2027-01-09 12:00:00']")) {
+        assertThatThrownBy(() -> client.prepareStatement(sql))
+            .hasStackTraceContaining("jdbc:stagewrite://");
+      }
+
+      assertThat(queryRows(client, "SELECT sum(quantity) FROM shop.lines")).containsExactly("6");
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.stagewrite.jdbc;
+
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Converts the failures of Arrow's driver, which are often unchecked and quote the envelope. */
+final class ArrowFailures {
+  /** A coordinator says this of a write that it knows not to have committed. */
+  private static final String UNPUBLISHED_PHRASE = "' published nothing: ";
+
+  private static final String UNKNOWN_OUTCOME_STATE = "08007";
+
+  private ArrowFailures() {}
+
+  /**
+   * Returns {@code failure} with the message of the coordinator or the transport, if it has one.
+   */
+  static SQLException convertFailure(Throwable failure) {
+    Throwable cause =
+        Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .filter(link -> link.getClass().getSimpleName().equals("FlightRuntimeException"))
+            .findFirst()
+            .orElse(failure);
+    return cause instanceof SQLException converted
+        ? converted
+        : new SQLException(Objects.toString(cause.getMessage(), cause.toString()), cause);
+  }
+
+  /** Converts the failure of a write that was sent under {@code scriptId}. */
+  static SQLException convertWriteFailure(Throwable failure, String scriptId) {
+    SQLException converted = convertFailure(failure);
+    return String.valueOf(converted.getMessage()).contains(UNPUBLISHED_PHRASE)
+        ? converted
+        : new SQLException(
+            "The outcome of the write with the job id '%s-1' is unknown. Before you repeat it, run 'stagewrite job abort' with that id, which ends the job or reports its version. Cause: %s"
+                .formatted(scriptId, converted.getMessage()),
+            UNKNOWN_OUTCOME_STATE,
+            converted);
+  }
+}
