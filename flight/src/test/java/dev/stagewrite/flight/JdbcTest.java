@@ -479,6 +479,7 @@ class JdbcTest {
     Path certificate = directory.resolve("certificate.pem");
     Path privateKey = directory.resolve("key.pem");
     TestCertificate.writeFiles(certificate, privateKey);
+    TestCertificate.convertKeyToPkcs1(privateKey);
     Path usersFile =
         Files.writeString(
             directory.resolve("users"),

@@ -1,5 +1,8 @@
 package dev.stagewrite.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.query.statement.SqlRequest;
 import java.util.Objects;
@@ -22,8 +25,10 @@ public record SqlSubmission(
     boolean shouldRestart,
     int priority,
     @Nullable IncrementalMode incremental,
-    boolean shouldAbortOnFailure,
-    boolean shouldOnlyStage) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean shouldAbortOnFailure,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean shouldOnlyStage) {
 
   /** Refuses a submission without a script. */
   public SqlSubmission {

@@ -1,12 +1,29 @@
 package dev.stagewrite.cluster.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.query.statement.SqlRequest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestDecoderTest {
+  /** A coordinator refuses a property that it does not know. */
+  @Test
+  void commandLineSendsOnlyTheSqlPropertiesOfRelease040() {
+    SqlSubmission submission = SqlSubmission.of(SqlRequest.of("job", "SELECT 1"));
+
+    assertThat(Json.MAPPER.valueToTree(submission).fieldNames())
+        .toIterable()
+        .isSubsetOf("script", "statementNumber", "shouldRestart", "priority", "incremental");
+    assertThat(RequestDecoder.decodeSqlSubmission(Json.encodeValue(submission)))
+        .isEqualTo(submission);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

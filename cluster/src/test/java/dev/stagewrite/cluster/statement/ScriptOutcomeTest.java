@@ -214,6 +214,21 @@ class ScriptOutcomeTest extends StatementTestBase {
     assertThat(getTable("long/t").findHead()).isEmpty();
   }
 
+  @Test
+  void corruptViewCanBeReplacedOrDropped() throws IOException {
+    for (String sql :
+        List.of("CREATE OR REPLACE VIEW corrupt.v AS SELECT 2", "DROP VIEW corrupt.v")) {
+      runSql("CREATE OR REPLACE VIEW corrupt.v AS SELECT 1");
+      Path record = environment.warehouse().resolve("corrupt/_views/v").toPath();
+      Files.writeString(record, Files.readString(record).replace("SELECT 1", "SELECT 3"));
+
+      runSql(sql);
+
+      assertThat(selectRows("SHOW VIEWS FROM corrupt"))
+          .isEqualTo(sql.startsWith("DROP") ? "[]" : "[[corrupt, v, VIEW]]");
+    }
+  }
+
   private static void failBeforeRecordOfFirstEnd(SqlRequest script) {
     AtomicInteger writeCount = new AtomicInteger();
     ObjectStore store =

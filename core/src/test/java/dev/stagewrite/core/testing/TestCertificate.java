@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.util.Arrays;
 import java.util.Base64;
 
 /** Generates a self-signed certificate for 127.0.0.1 with the JDK's keytool. */
@@ -37,6 +38,14 @@ public final class TestCertificate {
     KeyStore keyStore = KeyStore.getInstance(storePath.toFile(), PASSWORD.toCharArray());
     writePem(certificatePath, "CERTIFICATE", keyStore.getCertificate("node").getEncoded());
     writePem(keyPath, "PRIVATE KEY", keyStore.getKey("node", PASSWORD.toCharArray()).getEncoded());
+  }
+
+  /** Rewrites a key of {@link #writeFiles} in the form that Helm and cert-manager generate. */
+  public static void convertKeyToPkcs1(Path keyPath) throws IOException {
+    byte[] pkcs8 =
+        Base64.getMimeDecoder().decode(Files.readString(keyPath).replaceAll("-----.*-----", ""));
+    // An RSA key of PKCS #8 is a header of 26 bytes, and then the key of PKCS #1.
+    writePem(keyPath, "RSA PRIVATE KEY", Arrays.copyOfRange(pkcs8, 26, pkcs8.length));
   }
 
   private static void writePem(Path path, String label, byte[] content) throws IOException {

@@ -2,6 +2,7 @@ package dev.stagewrite.query.statement;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.storage.Location;
@@ -265,10 +266,18 @@ public final class StatementPlanner {
     }
   }
 
+  /** A corrupt record counts, so that DROP and CREATE OR REPLACE remove it. */
   private static boolean isDefined(Optional<StoredObject> stored, Location location) {
-    return stored
-        .map(object -> Definition.FORMAT.decodeRecord(object.content(), location).sql())
-        .isPresent();
+    try {
+      return stored
+          .map(object -> Definition.FORMAT.decodeRecord(object.content(), location).sql())
+          .isPresent();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private StatementPlan writeDefinition(
