@@ -15,6 +15,7 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.TableQuery;
+import dev.stagewrite.query.inspect.TableVerifier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +81,25 @@ class CatalogFormatVersion1Test {
       runJob(QueryRequest.ofCompaction("compact", LOCATION));
       assertIds(null, "0 2 3 4 5 6");
       assertFailure(() -> assertIds(0L, ""), ErrorCode.INVALID_INPUT, "has no version 0");
+    }
+  }
+
+  @Test
+  void rerunMatchesAfterAnotherEngineRenamesColumn() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      environment =
+          Environment.fromVariables(
+              Map.of(Catalogs.FILE_VARIABLE, catalog.writeProperties(directory).toString()));
+      runJob(QueryRequest.of("load", LOCATION, "SELECT 1 AS id, 10 AS amount", Map.of()));
+      catalog
+          .backend
+          .loadTable(TableIdentifier.of("billing", "invoices"))
+          .updateSchema()
+          .renameColumn("amount", "total")
+          .commit();
+
+      assertThat(new TableVerifier(environment).verifyTable(LOCATION, 1L, true).problems())
+          .isEmpty();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.stagewrite.planner;
 
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Row changes and maintenance of a table whose write modes are merge-on-read. */
 class DeletionVectorTest {
@@ -180,13 +183,7 @@ class DeletionVectorTest {
   @Test
   void lostOrDamagedVectorIsNeverIgnored() {
     deleteRows("id = 1");
-    Location puffin =
-        Location.parse(
-            ChangedTable.scanFiles(table).stream()
-                .flatMap(task -> task.deletes().stream())
-                .findAny()
-                .orElseThrow()
-                .location());
+    Location puffin = findLivePuffinFile();
     byte[] content = table.getStore().readObject(puffin).clone();
     content[20] ^= 1;
     table.writeFile(puffin, content);
@@ -270,6 +267,30 @@ class DeletionVectorTest {
                 .filter(index -> stages.get(index).kind() == StageKind.MERGE))
         .hasSizeGreaterThan(2)
         .allMatch(index -> job.findBatchCount(index).orElseThrow() > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-0.parquet,-1.parquet", "PFA1$,''", "deletion-vector-v1,deletion-vector-v0"})
+  void verificationChecksPuffinFooter(String pattern, String replacement) {
+    deleteRows("id = 1");
+    Location puffin = findLivePuffinFile();
+    String content = new String(table.getStore().readObject(puffin), ISO_8859_1);
+    table.writeFile(puffin, content.replaceFirst(pattern, replacement).getBytes(ISO_8859_1));
+
+    assertThat(
+            new TableVerifier(fixture.getEnvironment())
+                .verifyTable(table.getLocation(), null, false)
+                .problems())
+        .anyMatch(problem -> problem.contains(puffin.uri()));
+  }
+
+  private Location findLivePuffinFile() {
+    return Location.parse(
+        ChangedTable.scanFiles(table).stream()
+            .flatMap(task -> task.deletes().stream())
+            .findAny()
+            .orElseThrow()
+            .location());
   }
 
   private CommitResult deleteRows(String condition) {

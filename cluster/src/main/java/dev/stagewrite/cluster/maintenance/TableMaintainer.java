@@ -77,7 +77,13 @@ public final class TableMaintainer {
 
   /** Returns false if a step has yielded to another job, so that the table needs another visit. */
   public boolean maintainTable() {
-    TableMetadata metadata = table.findHead().map(TableHead::metadata).orElse(null);
+    TableMetadata metadata =
+        table
+            .findHead()
+            // After any change of its own, a backup would refuse the next copy.
+            .filter(head -> !head.isUnchangedCopy())
+            .map(TableHead::metadata)
+            .orElse(null);
     if (metadata == null
         || metadata.currentSnapshot() == null
         || !metadata.propertyAsBoolean(TableProperties.MAINTENANCE, false)) {

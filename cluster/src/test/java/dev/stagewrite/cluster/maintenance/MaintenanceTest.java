@@ -12,6 +12,7 @@ import dev.stagewrite.cluster.coordinator.AutomaticCompactions;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.TableCopier;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -220,5 +221,21 @@ class MaintenanceTest {
     assertThatThrownBy(() -> commitJob(overwrite))
         .hasMessageContaining("its rows may have changed");
     cluster.assertAllRowsOnce("billing/invoices", 3);
+  }
+
+  @Test
+  void maintainsCopyOnlyAfterItsOwnFirstCommit() {
+    appendFiles(0, 3, ENABLED);
+    Table backup = cluster.getTable("billing/backup");
+    TableCopier.copyTable(table, backup);
+    table = backup;
+    location = backup.getLocation();
+
+    maintainTable();
+    assertThat(listVersions()).containsExactly(1L, 2L, 3L);
+
+    appendFiles(3, 4, ENABLED);
+    maintainTable();
+    assertThat(listVersions()).containsExactly(1L, 2L, 3L, 4L, 5L);
   }
 }

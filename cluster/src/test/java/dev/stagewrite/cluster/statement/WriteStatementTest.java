@@ -326,4 +326,17 @@ class WriteStatementTest extends StatementTestBase {
     assertThat(runSql("EXPLAIN FROM f.t").explanation().schema()).hasSize(3);
     assertThat(getTable("f/t").loadHead().getCurrentVersion()).isEqualTo(2);
   }
+
+  @Test
+  void quotedNameWithDotIsNoStructField() {
+    runSql(
+        """
+        CREATE TABLE x.dotted AS SELECT [{'city': 'Kiel', 'gate': 1}] AS stops, {'city': 'Bremen', 'gate': 7} AS address;
+        ALTER TABLE x.dotted DROP COLUMN IF EXISTS "address.city";
+        ALTER TABLE x.dotted DROP COLUMN Stops.city
+        """);
+    assertThat(getTable("x/dotted").loadHead().metadata().schema().idToName().values())
+        .contains("address.city")
+        .doesNotContain("stops.element.city");
+  }
 }

@@ -16,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,8 +101,13 @@ final class CandidateWriter {
     checkConflicts(ranges, base, baseVersion);
     VersionBuilder.Candidate candidate =
         VersionBuilder.buildVersion(job, ranges, chooseManifests(ranges), base, contentDigest);
-    List<Runnable> requests = listRequests(candidate);
+    List<Runnable> requests = listWrites(candidate.files());
     TableHead head = base.head();
+    List<String> checks = commitChecks.listChecks(head);
+    if (checks.isEmpty()) {
+      requests.addAll(listWrites(candidate.prepared().files()));
+    }
+    requests.addAll(collector.getPendingRequests());
     if (head != null && !head.hasPointerRecord()) {
       requests.add(() -> table.ensurePointerRecord(head));
     }
@@ -107,9 +115,10 @@ final class CandidateWriter {
     StagingReader.getSmallRequestParallelism(job).forEach(requests, Runnable::run);
     timer.addField("requestCount", requests.size());
     timer.endPhase("write");
-    List<String> checks = commitChecks.listChecks(head);
     if (!checks.isEmpty()) {
       commitChecks.runChecks(writeProposal(candidate, base), checks);
+      candidate = candidate.renewTimestamp(table, base);
+      listWrites(candidate.prepared().files()).forEach(Runnable::run);
       timer.endPhase("check");
     }
     if (head != null) {
@@ -138,11 +147,14 @@ final class CandidateWriter {
             new RangeRecord(List.of(manifest), StagedTotals.ZERO, List.of(), List.of()));
     VersionBuilder.Candidate candidate = buildTrialVersion(ranges, base);
     int sizeBytes =
-        candidate.files().values().stream().mapToInt(encoder -> encoder.get().length).sum();
+        Stream.concat(
+                candidate.files().values().stream(), candidate.prepared().files().values().stream())
+            .mapToInt(encoder -> encoder.get().length)
+            .sum();
     LOGGER.debug(
         "job={} would commit now with {} requests and {} bytes of metadata",
         job.getId(),
-        listRequests(candidate).size(),
+        listRequests(candidate).size() + candidate.prepared().files().size(),
         sizeBytes);
     JobState.FORMAT.encodeRecord(base.openState().state().toCommitting(candidate.update()));
   }
@@ -152,7 +164,7 @@ final class CandidateWriter {
       VersionBuilder.Candidate candidate, CommitBase base) {
     Location file =
         table.getLayout().getProposal(job.getId(), table.getEnvironment().generateUuid());
-    table.writeFile(file, candidate.metadataEncoder().apply(file));
+    table.writeFile(file, candidate.editor().encodeMetadata(file));
     return new VersionChecker.Proposal(file, base.getVersion());
   }
 
@@ -161,13 +173,17 @@ final class CandidateWriter {
         job, ranges, AddedManifests.inheritId(job, ranges), base, contentDigest);
   }
 
+  /** Omits the metadata file, which is written only once the version's time is known. */
   private List<Runnable> listRequests(VersionBuilder.Candidate candidate) {
-    List<Runnable> requests = new ArrayList<>();
-    candidate
-        .files()
-        .forEach(
-            (location, encoder) -> requests.add(() -> table.writeFile(location, encoder.get())));
+    List<Runnable> requests = listWrites(candidate.files());
     requests.addAll(collector.getPendingRequests());
+    return requests;
+  }
+
+  private List<Runnable> listWrites(Map<Location, Supplier<byte[]>> files) {
+    List<Runnable> requests = new ArrayList<>();
+    files.forEach(
+        (location, encoder) -> requests.add(() -> table.writeFile(location, encoder.get())));
     return requests;
   }
 

@@ -18,7 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFiles;
@@ -64,6 +65,13 @@ record DeleteManifestEditor(
     }
   }
 
+  /** A manifest's live files, and the snapshot that added each entry if any file is dropped. */
+  private record ParentManifest(
+      ManifestDescriptor descriptor,
+      List<DeleteFile> keptFiles,
+      List<DeleteFile> droppedFiles,
+      List<Long> addingSnapshotIds) {}
+
   /**
    * Writes the manifests that differ from {@code parentManifests}.
    *
@@ -93,8 +101,17 @@ record DeleteManifestEditor(
             parallelism.map(
                 List.copyOf(addedFilesBySpec.entrySet()),
                 files -> addVectors(bindSpec(files.getKey()), files.getValue())));
-    results.addAll(
-        parallelism.map(parentManifests, manifest -> carryManifest(manifest, changedPaths)));
+    if (changedPaths.isEmpty()) {
+      return new Result(parentManifests, List.of(), List.of(), true);
+    }
+    List<ParentManifest> parents =
+        parallelism.map(parentManifests, manifest -> readManifest(manifest, changedPaths));
+    Set<String> livePaths =
+        parents.stream()
+            .flatMap(parent -> parent.keptFiles().stream())
+            .map(DeleteFile::location)
+            .collect(Collectors.toSet());
+    results.addAll(parallelism.map(parents, parent -> carryManifest(parent, livePaths)));
     return Result.combineResults(results);
   }
 
@@ -109,44 +126,65 @@ record DeleteManifestEditor(
         List.of(writeManifest(spec, writer -> files.forEach(writer::add))), files, List.of(), true);
   }
 
-  private Result carryManifest(ManifestDescriptor manifest, Set<String> changedPaths) {
-    if (changedPaths.isEmpty()) {
-      return new Result(List.of(manifest), List.of(), List.of(), true);
-    }
-    Predicate<DeleteFile> isDropped =
-        file -> {
-          String dataFile = ContentFileUtil.referencedDataFileLocation(file);
-          return dataFile != null && changedPaths.contains(dataFile);
-        };
-    PartitionSpec spec = bindSpec(manifest.specId());
+  private ParentManifest readManifest(ManifestDescriptor manifest, Set<String> changedPaths) {
     byte[] content = job.getTable().getStore().readObject(manifest.location());
-    List<DeleteFile> files = SnapshotFiles.readDeleteFiles(manifest, content, spec);
-    List<DeleteFile> droppedFiles = files.stream().filter(isDropped).toList();
-    boolean hasOnlyVectors = files.stream().allMatch(ContentFileUtil::isDV);
-    if (droppedFiles.isEmpty()) {
-      return new Result(List.of(manifest), List.of(), List.of(), hasOnlyVectors);
+    List<DeleteFile> keptFiles = new ArrayList<>();
+    List<DeleteFile> droppedFiles = new ArrayList<>();
+    for (DeleteFile file :
+        SnapshotFiles.readDeleteFiles(manifest, content, bindSpec(manifest.specId()))) {
+      String dataFile = ContentFileUtil.referencedDataFileLocation(file);
+      (dataFile != null && changedPaths.contains(dataFile) ? droppedFiles : keptFiles).add(file);
     }
-    if (droppedFiles.size() < files.size()) {
+    return new ParentManifest(
+        manifest,
+        keptFiles,
+        droppedFiles,
+        droppedFiles.isEmpty() ? List.of() : FileRemover.readSnapshotIds(manifest, content));
+  }
+
+  /**
+   * Iceberg's expiry deletes the file of each DELETED entry, so a vector gets none while its Puffin
+   * file is one of {@code livePaths}. Those entries have a manifest of their own, so that the next
+   * version drops their partition values.
+   */
+  private Result carryManifest(ParentManifest parent, Set<String> livePaths) {
+    boolean hasOnlyVectors =
+        Stream.concat(parent.keptFiles().stream(), parent.droppedFiles().stream())
+            .allMatch(ContentFileUtil::isDV);
+    if (parent.droppedFiles().isEmpty()) {
+      return new Result(List.of(parent.descriptor()), List.of(), List.of(), hasOnlyVectors);
+    }
+    PartitionSpec spec = bindSpec(parent.descriptor().specId());
+    List<ManifestDescriptor> manifests = new ArrayList<>();
+    if (!parent.keptFiles().isEmpty()) {
       EarlierSpecs.checkTypes(spec);
+      manifests.add(writeManifest(spec, writer -> keepFiles(parent, writer)));
     }
-    List<Long> addingSnapshotIds = FileRemover.readSnapshotIds(manifest, content);
-    ManifestDescriptor replacement =
-        writeManifest(
-            spec,
-            writer -> {
-              for (DeleteFile file : files) {
-                if (isDropped.test(file)) {
-                  writer.delete(file, file.dataSequenceNumber(), file.fileSequenceNumber());
-                } else {
-                  writer.existing(
-                      file,
-                      addingSnapshotIds.get(Math.toIntExact(file.pos())),
-                      file.dataSequenceNumber(),
-                      file.fileSequenceNumber());
-                }
-              }
-            });
-    return new Result(List.of(replacement), List.of(), droppedFiles, hasOnlyVectors);
+    List<DeleteFile> deletedFiles =
+        parent.droppedFiles().stream()
+            .filter(file -> !livePaths.contains(file.location()))
+            .toList();
+    if (!deletedFiles.isEmpty()) {
+      manifests.add(
+          writeManifest(
+              spec,
+              writer ->
+                  deletedFiles.forEach(
+                      file ->
+                          writer.delete(
+                              file, file.dataSequenceNumber(), file.fileSequenceNumber()))));
+    }
+    return new Result(manifests, List.of(), parent.droppedFiles(), hasOnlyVectors);
+  }
+
+  private static void keepFiles(ParentManifest parent, ManifestWriter<DeleteFile> writer) {
+    for (DeleteFile file : parent.keptFiles()) {
+      writer.existing(
+          file,
+          parent.addingSnapshotIds().get(Math.toIntExact(file.pos())),
+          file.dataSequenceNumber(),
+          file.fileSequenceNumber());
+    }
   }
 
   private ManifestDescriptor writeManifest(

@@ -31,7 +31,7 @@ record ExistingManifest(
 
   /**
    * Sends the requests that a copy needs, and returns the action that adds each live file to an
-   * encoder: as DELETED if {@code isRemoved}, and otherwise as EXISTING.
+   * encoder as EXISTING, unless it {@code isRemoved}.
    */
   Consumer<ManifestEncoder> prepareCopy(Predicate<DataFile> isRemoved) {
     if (!SnapshotFiles.checkManifest(descriptor, content)) {
@@ -51,9 +51,7 @@ record ExistingManifest(
     List<Long> addingSnapshotIds = FileRemover.readSnapshotIds(descriptor, content);
     return encoder -> {
       for (DataFile file : liveFiles) {
-        if (isRemoved.test(file)) {
-          encoder.deleteFile(file);
-        } else {
+        if (!isRemoved.test(file)) {
           encoder.keepFile(file, addingSnapshotIds.get(Math.toIntExact(file.pos())), checksums);
         }
       }

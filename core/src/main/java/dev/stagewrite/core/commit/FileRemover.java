@@ -109,7 +109,7 @@ final class FileRemover {
   /** Returns {@code manifests} with a written replacement for each one that has selected files. */
   List<Result> rewriteManifests(
       List<ManifestDescriptor> manifests, long snapshotId, long sequenceNumber) {
-    Map<Location, Result> replacements = new ConcurrentHashMap<>();
+    Map<Location, List<Result>> replacements = new ConcurrentHashMap<>();
     job.getTable()
         .getEnvironment()
         .parallelism()
@@ -120,7 +120,11 @@ final class FileRemover {
                 replacements.put(
                     manifest.location(), rewriteManifest(manifest, snapshotId, sequenceNumber)));
     return manifests.stream()
-        .map(manifest -> replacements.getOrDefault(manifest.location(), new Result(manifest, 0)))
+        .flatMap(
+            manifest ->
+                replacements
+                    .getOrDefault(manifest.location(), List.of(new Result(manifest, 0)))
+                    .stream())
         .toList();
   }
 
@@ -134,7 +138,7 @@ final class FileRemover {
     return vectors;
   }
 
-  private Result rewriteManifest(
+  private List<Result> rewriteManifest(
       ManifestDescriptor manifest, long snapshotId, long sequenceNumber) {
     Table table = job.getTable();
     PartitionSpec spec = specOfId.apply(manifest.specId());
@@ -145,20 +149,35 @@ final class FileRemover {
     List<DataFile> replacedFiles =
         existing.liveFiles().stream().filter(selector::isReplaced).toList();
     if (replacedFiles.isEmpty()) {
-      return new Result(manifest, 0);
+      return List.of(new Result(manifest, 0));
     }
+    List<Result> results = new ArrayList<>();
+    ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId, formatVersion);
     if (replacedFiles.size() < existing.liveFiles().size()) {
       EarlierSpecs.checkTypes(spec);
+      existing.prepareCopy(selector::isReplaced).accept(encoder);
+      if (spec.isPartitioned()) {
+        // A DELETED entry needs its partition value, which the user may have erased. The next
+        // version drops a manifest that has no other entries.
+        results.add(
+            new Result(writeManifest(encoder).assignSnapshot(snapshotId, sequenceNumber), 0));
+        encoder = new ManifestEncoder(job, spec, snapshotId, formatVersion);
+      }
     }
-    ManifestEncoder encoder = new ManifestEncoder(job, spec, snapshotId, formatVersion);
-    existing.prepareCopy(selector::isReplaced).accept(encoder);
+    replacedFiles.forEach(encoder::deleteFile);
     replacedFiles.forEach(file -> removedFiles.add(file.location()));
-    long deletedSizeBytes = replacedFiles.stream().mapToLong(DataFile::fileSizeInBytes).sum();
+    results.add(
+        new Result(
+            writeManifest(encoder).assignSnapshot(snapshotId, sequenceNumber),
+            replacedFiles.stream().mapToLong(DataFile::fileSizeInBytes).sum()));
+    return results;
+  }
+
+  private ManifestDescriptor writeManifest(ManifestEncoder encoder) {
     Map<Location, byte[]> files = new TreeMap<>();
-    ManifestDescriptor rewritten =
-        encoder.finishManifest(files).assignSnapshot(snapshotId, sequenceNumber);
-    files.forEach(table::writeFile);
-    return new Result(rewritten, deletedSizeBytes);
+    ManifestDescriptor manifest = encoder.finishManifest(files);
+    files.forEach(job.getTable()::writeFile);
+    return manifest;
   }
 
   /**

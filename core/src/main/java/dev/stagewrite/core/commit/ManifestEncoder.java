@@ -64,8 +64,9 @@ final class ManifestEncoder {
     checksums.add(source.getCrc32c(file));
   }
 
+  /** The entry omits the bounds, which can be values that the user has erased. */
   void deleteFile(DataFile file) {
-    writer.delete(file, file.dataSequenceNumber(), file.fileSequenceNumber());
+    writer.delete(file.copyWithoutStats(), file.dataSequenceNumber(), file.fileSequenceNumber());
     checksums.add(null);
   }
 

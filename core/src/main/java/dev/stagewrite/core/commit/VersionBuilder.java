@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.RecordedProperties;
 import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
@@ -19,7 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -37,10 +38,23 @@ final class VersionBuilder {
    */
   record Candidate(
       Map<Location, Supplier<byte[]>> files,
-      PointerUpdate update,
+      VersionPointer.PreparedUpdate prepared,
       CommitResult result,
-      String tableUuid,
-      Function<Location, byte[]> metadataEncoder) {}
+      MetadataEditor editor) {
+    PointerUpdate update() {
+      return prepared.update();
+    }
+
+    String tableUuid() {
+      return editor.getTableUuid();
+    }
+
+    /** Returns the same version with the present time, by which readers travel to it. */
+    Candidate renewTimestamp(Table table, CommitBase base) {
+      editor.renewTimestamp();
+      return new Candidate(files, prepareUpdate(table, base, editor), result, editor);
+    }
+  }
 
   private VersionBuilder() {}
 
@@ -135,8 +149,7 @@ final class VersionBuilder {
     if (head != null) {
       editor.setProperties(change.listJobProperties(head, result));
     }
-    VersionPointer.PreparedUpdate prepared =
-        table.getPointer().prepareCommit(head, editor, base.openState().state().openedAtMillis());
+    Map<String, String> listProperties = encodeListProperties(table, base, editor);
     Map<Location, Supplier<byte[]>> files = new LinkedHashMap<>();
     files.put(
         manifestList,
@@ -147,11 +160,27 @@ final class VersionBuilder {
                 parentId,
                 version,
                 allManifests,
-                StateReconciler.encodeProperty(base.openState().state())));
-    files.putAll(prepared.files());
+                listProperties));
+
     inherited.files().forEach((location, content) -> files.put(location, () -> content));
-    return new Candidate(
-        files, prepared.update(), result, editor.getTableUuid(), editor::encodeMetadata);
+    return new Candidate(files, prepareUpdate(table, base, editor), result, editor);
+  }
+
+  private static Map<String, String> encodeListProperties(
+      Table table, CommitBase base, MetadataEditor editor) {
+    Map<String, String> properties =
+        new TreeMap<>(StateReconciler.encodeProperty(base.openState().state()));
+    if (!table.isInCatalog()) {
+      properties.putAll(RecordedProperties.encodeProperties(editor.getProperties()));
+    }
+    return properties;
+  }
+
+  private static VersionPointer.PreparedUpdate prepareUpdate(
+      Table table, CommitBase base, MetadataEditor editor) {
+    return table
+        .getPointer()
+        .prepareCommit(base.head(), editor, base.openState().state().openedAtMillis());
   }
 
   private static FileRemover createRemover(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
@@ -162,13 +163,29 @@ public final class Attempt {
   }
 
   /**
-   * Uploads {@code bitmapsByPath} as one Puffin file, unless it is empty. The commit publishes only
-   * the vectors that are passed to {@link #removeRows}.
+   * Uploads {@code bitmapsByPath} as one Puffin file. A published batch of a catalog table writes
+   * one for each vector, because Iceberg's expiry deletes a file of which an engine has replaced
+   * any vector. The commit publishes only the vectors that are passed to {@link #removeRows}.
    */
   public Map<String, DeletionVector> writeVectors(Map<String, PositionDeleteIndex> bitmapsByPath) {
     if (bitmapsByPath.isEmpty()) {
       return Map.of();
     }
+    if (!job.getTable().isInCatalog() || !job.getPlan().isPublished(batchIndex)) {
+      return writePuffinFile(bitmapsByPath);
+    }
+    Map<String, DeletionVector> vectors = new ConcurrentHashMap<>();
+    job.getTable()
+        .getEnvironment()
+        .parallelism()
+        .forEach(
+            List.copyOf(bitmapsByPath.entrySet()),
+            bitmap -> vectors.putAll(writePuffinFile(Map.ofEntries(bitmap))));
+    return vectors;
+  }
+
+  private Map<String, DeletionVector> writePuffinFile(
+      Map<String, PositionDeleteIndex> bitmapsByPath) {
     Location location = layout.getVectorFile(batchIndex, id, nextFileNumber.getAndIncrement());
     DeletionVector.EncodedFile file = DeletionVector.encodeFile(location, bitmapsByPath);
     job.getTable().getStore().putObject(location, file.payload(), WriteCondition.NONE);

@@ -36,7 +36,10 @@ public record DefinitionEditor(Table table, TableHead head) {
               .updateSchema()
               .caseSensitive(false);
       change.accept(update);
-      schema = update.apply();
+      // Otherwise Iceberg looks the identifier fields up in an index of lower-case names.
+      schema = update.caseSensitive(true).apply();
+      // Refuses two names that differ only in case.
+      TypeUtil.indexByLowerCaseName(schema.asStruct());
     } catch (IllegalArgumentException | ValidationException e) {
       throw new StagewriteException(
           ErrorCode.INVALID_INPUT,

@@ -8,9 +8,12 @@ import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -24,6 +27,7 @@ final class VectorCopier {
   private final Function<String, Location> resolveSourceFile;
   private final Function<String, Location> resolveTargetFile;
   private final Map<String, Long> sizesByPath = new ConcurrentHashMap<>();
+  private final Set<DeletionVector> checkedVectors = ConcurrentHashMap.newKeySet();
 
   VectorCopier(
       Table source,
@@ -43,11 +47,11 @@ final class VectorCopier {
         .getEnvironment()
         .parallelism()
         .forEach(
-            SnapshotFiles.readDeleteFiles(manifest, content, spec).stream()
-                .map(DeleteFile::location)
-                .distinct()
-                .toList(),
-            path -> liveSizes.put(path, copyPuffinFile(path)));
+            List.copyOf(
+                SnapshotFiles.readDeleteFiles(manifest, content, spec).stream()
+                    .collect(Collectors.groupingBy(DeleteFile::location))
+                    .entrySet()),
+            file -> liveSizes.put(file.getKey(), copyPuffinFile(file.getKey(), file.getValue())));
     byte[] newContent = AvroRewriter.relocateDeleteManifest(content, this::relocatePath, liveSizes);
     Location copy = resolveTargetFile.apply(manifest.location().uri());
     // Each encoding has another sync marker, and an earlier copy may be in use.
@@ -66,16 +70,18 @@ final class VectorCopier {
   }
 
   /** Returns the size of the copy. */
-  private long copyPuffinFile(String path) {
+  private long copyPuffinFile(String path, List<DeleteFile> entries) {
+    List<DeletionVector> vectors = entries.stream().map(DeletionVector::of).toList();
     Long knownSizeBytes = sizesByPath.get(path);
-    if (knownSizeBytes != null) {
+    if (knownSizeBytes != null && checkedVectors.containsAll(vectors)) {
       return knownSizeBytes;
     }
     Location original = resolveSourceFile.apply(path);
     Location copy = resolveTargetFile.apply(path);
-    byte[] content =
-        DeletionVector.relocateFile(
-            original, source.getStore().readObject(original), this::relocatePath);
+    byte[] originalContent = source.getStore().readObject(original);
+    DeletionVector.checkFooter(original, originalContent, entries);
+    checkedVectors.addAll(vectors);
+    byte[] content = DeletionVector.relocateFile(original, originalContent, this::relocatePath);
     if (SnapshotCopier.findUnlessCorrupt(() -> target.getStore().getObject(copy))
         .filter(existing -> Arrays.equals(existing.content(), content))
         .isEmpty()) {

@@ -6,6 +6,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.PointerHistory;
+import dev.stagewrite.core.job.RecordedProperties;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.TableUpgrader;
 import dev.stagewrite.core.storage.Location;
@@ -122,7 +123,7 @@ public final class VersionManager {
   }
 
   /**
-   * Makes a retained version current again, with its schema and partitioning.
+   * Makes a retained version current again, with its schema, partitioning and properties.
    *
    * @throws StagewriteException CONFLICT if the table's data changes during the call
    */
@@ -160,7 +161,12 @@ public final class VersionManager {
               new RollbackReport(isDryRun, previousVersion, version),
               version == previousVersion
                   ? null
-                  : editor -> editor.restoreSnapshot(head.metadata(), target));
+                  : editor -> {
+                    editor.restoreSnapshot(head.metadata(), target);
+                    editor.setProperties(
+                        RecordedProperties.listRollbackChanges(
+                            table, head.metadata().properties(), target));
+                  });
         });
   }
 

@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.Payload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -28,6 +29,7 @@ import org.apache.iceberg.puffin.BlobMetadata;
 import org.apache.iceberg.puffin.Puffin;
 import org.apache.iceberg.puffin.PuffinReader;
 import org.apache.iceberg.puffin.PuffinWriter;
+import org.apache.iceberg.puffin.StandardBlobTypes;
 import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.Pair;
 
@@ -80,6 +82,44 @@ public record DeletionVector(
         file.contentOffset(),
         file.contentSizeInBytes(),
         file.recordCount());
+  }
+
+  /**
+   * Throws CORRUPT_DATA unless the size and the footer of a Puffin file agree with its manifest
+   * {@code entries}. The footer has no checksum, and pyiceberg takes a vector's data file from it.
+   */
+  public static void checkFooter(Location location, byte[] content, List<DeleteFile> entries) {
+    try (PuffinReader reader = Puffin.read(new InMemoryInputFile(content)).build()) {
+      Map<String, List<BlobMetadata>> blobsByDataFile =
+          reader.fileMetadata().blobs().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      blob -> blob.properties().getOrDefault(DATA_FILE_PROPERTY, "")));
+      for (DeleteFile entry : entries) {
+        List<BlobMetadata> blobs =
+            blobsByDataFile.getOrDefault(entry.referencedDataFile(), List.of());
+        if (blobs.size() != 1 || !of(entry).matchesBlob(blobs.get(0))) {
+          throw new IOException(
+              "its footer does not have the vector of %s at offset=%d"
+                  .formatted(entry.referencedDataFile(), entry.contentOffset()));
+        }
+        if (content.length != entry.fileSizeInBytes()) {
+          throw new IOException(
+              "it has sizeBytes=%d; expected %d"
+                  .formatted(content.length, entry.fileSizeInBytes()));
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      throw SnapshotFiles.describeCorruption(location, e);
+    }
+  }
+
+  private boolean matchesBlob(BlobMetadata blob) {
+    return blob.type().equals(StandardBlobTypes.DV_V1)
+        && blob.offset() == offset
+        && blob.length() == length
+        && blob.compressionCodec() == null
+        && String.valueOf(cardinality).equals(blob.properties().get("cardinality"));
   }
 
   /**

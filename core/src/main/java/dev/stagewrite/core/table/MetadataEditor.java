@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.Location;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.PartitionSpec;
@@ -36,13 +38,15 @@ public final class MetadataEditor {
   private static final int METADATA_LOG_LIMIT = 100;
   private static final String SORT_ORDER_ID_PROPERTY = "stagewrite.sort-order-id";
   private final ObjectNode root;
-  private final long timestampMillis;
+  private final Clock clock;
+  private long timestampMillis;
   private final long firstRowId;
   private final Map<String, String> ancestrySummary;
 
   /** Starts from {@code base}, or from an empty table if it is null. */
   public MetadataEditor(Table table, @Nullable TableHead base) {
-    long nowMillis = table.getEnvironment().clock().millis();
+    clock = table.getEnvironment().clock();
+    long nowMillis = clock.millis();
     ancestrySummary = base == null ? Map.of() : base.summarizeAncestry();
     if (base == null) {
       timestampMillis = nowMillis;
@@ -120,6 +124,7 @@ public final class MetadataEditor {
     ObjectNode copy = parseObject(TableMetadataParser.toJson(metadata)).put("location", root.uri());
     copy.putArray("metadata-log");
     addedProperties.forEach(copy.withObjectProperty("properties")::put);
+    copy.withObjectProperty("properties").put(TableHead.COPY_PROPERTY, "true");
     for (JsonNode snapshot : copy.get("snapshots")) {
       ((ObjectNode) snapshot)
           .put("manifest-list", relocateFile.apply(snapshot.get("manifest-list").textValue()));
@@ -246,6 +251,23 @@ public final class MetadataEditor {
     ancestrySummary.forEach(properties::put);
     root.put("last-sequence-number", sequenceNumber);
     setCurrentSnapshot(snapshotId);
+  }
+
+  /** Gives the snapshot that {@link #addSnapshot} has added the present time. */
+  public void renewTimestamp() {
+    timestampMillis = Math.max(timestampMillis, clock.millis());
+    root.put("last-updated-ms", timestampMillis);
+    for (String name : List.of("snapshots", "snapshot-log")) {
+      JsonNode entries = root.get(name);
+      ((ObjectNode) entries.get(entries.size() - 1)).put("timestamp-ms", timestampMillis);
+    }
+  }
+
+  /** Returns the table properties with the changes so far. */
+  public Map<String, String> getProperties() {
+    Map<String, String> properties = new TreeMap<>();
+    root.path("properties").forEachEntry((key, value) -> properties.put(key, value.textValue()));
+    return properties;
   }
 
   /**

@@ -46,6 +46,9 @@ public record TableHead(
    */
   public static final String JOB_PROPERTY_PREFIX = "stagewrite.job.";
 
+  /** The table property that a copy sets. */
+  public static final String COPY_PROPERTY = "stagewrite.copied";
+
   static final String SPEC_ID_PROPERTY = "stagewrite.spec-id";
   static final String ROLLED_BACK_PROPERTY = "stagewrite.rolled-back-versions";
 
@@ -62,6 +65,11 @@ public record TableHead(
 
   public boolean isInCatalog() {
     return pointerValue.isEmpty();
+  }
+
+  /** Returns whether a copy made the last update, so that a later copy can update the table. */
+  public boolean isUnchangedCopy() {
+    return metadata.previousFiles().isEmpty() && metadata.properties().containsKey(COPY_PROPERTY);
   }
 
   /** Returns whether a snapshot or a table property proves that a job was published. */

@@ -14,6 +14,7 @@ import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,5 +78,18 @@ class DelayedCommitTest {
 
     assertFailure(committer::commitJob, ErrorCode.OBJECT_CHANGED, "is missing");
     assertThat(fixture.readRows()).isEmpty();
+  }
+
+  @Test
+  void versionHasTimeAfterItsChecks() {
+    Committer committer = new Committer(fixture.stageJob("job", APPEND, "a"));
+    committer.setChecker((proposal, checks) -> fixture.advanceClock(DELAY), List.of("slow"));
+    committer.commitJob();
+
+    long nowMillis = fixture.table.getEnvironment().clock().millis();
+    TableMetadata metadata = fixture.table.loadHead().metadata();
+    assertThat(metadata.snapshotLog().get(0).timestampMillis()).isEqualTo(nowMillis);
+    assertThat(metadata.currentSnapshot().timestampMillis()).isEqualTo(nowMillis);
+    assertThat(fixture.listPaths("metadata/0")).hasSize(1);
   }
 }

@@ -8,10 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.DefinitionEditor;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -73,6 +79,59 @@ class CatalogNameMappingTest {
     appendNothing("append");
 
     assertThat(fixture.table.loadHead().metadata().properties()).containsEntry(PROPERTY, mapping);
+  }
+
+  @Test
+  void renameMapsBothNamesAndMovesColumnProperty() {
+    String prefix = "write.metadata.metrics.column.";
+    engine.changeTable(table -> table.updateProperties().set(prefix + "amount", "none").commit());
+
+    alterSchema(update -> update.renameColumn("amount", "total"));
+
+    Map<String, String> properties = fixture.table.loadHead().metadata().properties();
+    assertThat(NameMappingParser.fromJson(properties.get(PROPERTY)).find(2).names())
+        .containsExactlyInAnyOrder("amount", "total");
+    assertThat(properties)
+        .containsEntry(prefix + "total", "none")
+        .doesNotContainKey(prefix + "amount");
+    assertFailure(
+        () -> alterSchema(update -> update.renameColumn("region", "amount")),
+        ErrorCode.CONFLICT,
+        PROPERTY);
+  }
+
+  @Test
+  void altersTableWithUpperCaseIdentifierField() {
+    engine.changeTable(table -> table.updateSchema().renameColumn("region", "Region").commit());
+    engine.changeTable(
+        table ->
+            table
+                .updateSchema()
+                .allowIncompatibleChanges()
+                .requireColumn("Region")
+                .setIdentifierFields("Region")
+                .commit());
+
+    alterSchema(update -> update.renameColumn("amount", "total"));
+
+    assertThat(fixture.table.loadHead().metadata().schema().identifierFieldNames())
+        .containsExactly("Region");
+  }
+
+  private void alterSchema(Consumer<UpdateSchema> change) {
+    new Committer(
+            new JobOpener(fixture.table)
+                .openJob(
+                    "alter-" + fixture.table.loadHead().getCurrentVersion(),
+                    Map.of(),
+                    head ->
+                        JobDefinition.of(
+                            APPEND,
+                            new DefinitionEditor(fixture.table, head.orElseThrow())
+                                .changeSchema(change),
+                            0))
+                .job())
+        .commitJob();
   }
 
   private void retypeAmount() {

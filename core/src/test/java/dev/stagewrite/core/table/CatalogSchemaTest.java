@@ -146,6 +146,19 @@ class CatalogSchemaTest {
     assertThat(new Committer(restarted).commitJob().version()).isEqualTo(2);
   }
 
+  @Test
+  void overwritesFilesOfDroppedPartitionColumnWhoseNameIsReused() {
+    fixture.commitJob("base", APPEND, "eu:1");
+    engine.changeTable(table -> table.updateSpec().removeField("region").commit());
+    engine.changeTable(table -> table.updateSchema().deleteColumn("region").commit());
+    engine.changeTable(
+        table -> table.updateSchema().addColumn("region", Types.StringType.get()).commit());
+
+    fixture.commitJob("job", OVERWRITE, "b");
+
+    assertThat(fixture.readRows()).containsExactly("b");
+  }
+
   private Job commitEmptyJob(WriteMode mode, Schema columns, String... partitionBy) {
     Job job =
         new JobOpener(fixture.table)

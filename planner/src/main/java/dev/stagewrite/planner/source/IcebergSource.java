@@ -102,7 +102,7 @@ public final class IcebergSource implements InputSource {
   }
 
   /** Opens a snapshot with {@code schema}. */
-  IcebergSource(
+  public IcebergSource(
       Environment environment,
       String name,
       Location location,

@@ -74,7 +74,21 @@ record AlterationPlanner(Engine engine, Table table, TableHead head, QualifiedNa
   private Optional<String> findColumn(List<String> path) {
     Schema schema = head.metadata().schema();
     return Optional.ofNullable(schema.caseInsensitiveFindField(String.join(".", path)))
+        .filter(field -> hasPath(schema, field, path))
         .map(field -> schema.findColumnName(field.fieldId()));
+  }
+
+  /** Iceberg joins a path with dots, so it takes the name {@code "a.b"} for a field of a struct. */
+  private static boolean hasPath(Schema schema, Types.NestedField field, List<String> path) {
+    Map<Integer, Integer> parentIds = TypeUtil.indexParents(schema.asStruct());
+    int index = path.size() - 1;
+    // The path may omit the element of a list and the value of a map.
+    for (Integer id = field.fieldId(); id != null && index >= 0; id = parentIds.get(id)) {
+      if (schema.findField(id).name().equalsIgnoreCase(path.get(index))) {
+        index--;
+      }
+    }
+    return index < 0;
   }
 
   private String getColumn(List<String> path) {

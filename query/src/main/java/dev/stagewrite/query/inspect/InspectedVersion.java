@@ -102,7 +102,16 @@ final class InspectedVersion {
   }
 
   Schema getSchema() {
-    return IcebergSource.getSchema(metadata, snapshot);
+    return selectSchema(metadata, snapshot, /* isJobResult= */ job != null);
+  }
+
+  /**
+   * A job's result has the columns that it published, whatever another engine has altered since.
+   */
+  static Schema selectSchema(TableMetadata metadata, Snapshot snapshot, boolean isJobResult) {
+    return isJobResult
+        ? metadata.schemasById().getOrDefault(snapshot.schemaId(), metadata.schema())
+        : IcebergSource.getSchema(metadata, snapshot);
   }
 
   boolean isResultFile(Location file) {
@@ -205,6 +214,11 @@ final class InspectedVersion {
   }
 
   private InputSource openSnapshot(String name, @Nullable Snapshot selected) {
-    return new IcebergSource(table.getEnvironment(), name, table.getLocation(), metadata, selected);
+    Schema schema =
+        selected != null && selected.equals(snapshot)
+            ? getSchema()
+            : IcebergSource.getSchema(metadata, selected);
+    return new IcebergSource(
+        table.getEnvironment(), name, table.getLocation(), metadata, selected, schema);
   }
 }

@@ -2,9 +2,11 @@ package dev.stagewrite.query.inspect;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.commit.EarlierSpecs;
 import dev.stagewrite.core.job.FileMetrics;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.DataFileChecksums;
+import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
@@ -24,9 +26,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.util.ContentFileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the files of a version into slices of its manifests, and verifies them. Thread-safe. */
@@ -157,6 +162,7 @@ final class ManifestVerifier {
     if (input == null) {
       return files -> null;
     }
+    readMetadata(this::listVectors, problems).ifPresent(vectors -> checkFooters(vectors, problems));
     Map<Location, InputFile> filesByLocation = new HashMap<>();
     input.files().stream()
         .filter(file -> file.deletes() != null)
@@ -166,6 +172,43 @@ final class ManifestVerifier {
             files.stream()
                 .flatMap(file -> Stream.ofNullable(filesByLocation.get(file.location())))
                 .toList());
+  }
+
+  private List<DeleteFile> listVectors() {
+    return SnapshotFiles.readAllManifests(environment.store(), version.getSnapshot()).stream()
+        .filter(ManifestDescriptor::listsDeleteFiles)
+        .flatMap(
+            manifest ->
+                SnapshotFiles.readDeleteFiles(
+                    manifest,
+                    environment.store().readObject(manifest.location()),
+                    bindSpec(manifest))
+                    .stream())
+        .filter(ContentFileUtil::isDV)
+        .toList();
+  }
+
+  private void checkFooters(List<DeleteFile> vectors, Consumer<String> problems) {
+    environment
+        .parallelism()
+        .limitTo(Runtime.getRuntime().availableProcessors())
+        .forEach(
+            List.copyOf(
+                vectors.stream().collect(Collectors.groupingBy(DeleteFile::location)).values()),
+            entries -> {
+              Location location = Location.parse(entries.get(0).location());
+              try {
+                DeletionVector.checkFooter(
+                    location, environment.store().readObject(location), entries);
+              } catch (StagewriteException e) {
+                FileVerifier.reportDamage(e, problems);
+              }
+            });
+  }
+
+  private PartitionSpec bindSpec(ManifestDescriptor manifest) {
+    return EarlierSpecs.bindSpec(
+        version.getMetadata().spec(manifest.specId()), version.getSchema());
   }
 
   VerificationSummary verifySlice(Engine engine, Path scratchRoot, Slice slice) {
@@ -204,8 +247,7 @@ final class ManifestVerifier {
     byte[] content = environment.store().readObject(manifest.location());
     DataFileChecksums checksums =
         DataFileChecksums.read(environment.store(), manifest.location(), content);
-    PartitionSpec spec =
-        version.getMetadata().spec(manifest.specId()).toUnbound().bind(version.getSchema(), true);
+    PartitionSpec spec = bindSpec(manifest);
     List<RecordedFile> files = new ArrayList<>();
     SnapshotFiles.forEachLiveFile(
         manifest,

@@ -14,7 +14,6 @@ import dev.stagewrite.engine.ScratchDirectory;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.planner.request.Inspection;
 import dev.stagewrite.planner.request.QueryRequest;
-import dev.stagewrite.planner.source.IcebergSource;
 import dev.stagewrite.query.inspect.ManifestVerifier.Slice;
 import dev.stagewrite.query.inspect.ManifestVerifier.VerificationSummary;
 import java.nio.file.Path;
@@ -70,7 +69,7 @@ public final class TableVerifier {
           "Version %d of %s was not published by a Stagewrite job",
           snapshot.sequenceNumber(), location);
     }
-    Schema schema = IcebergSource.getSchema(head.metadata(), snapshot);
+    Schema schema = InspectedVersion.selectSchema(head.metadata(), snapshot, shouldRerun);
     // First, so that a job without a query or with changed inputs fails before the table is read.
     Job rerunJob = shouldRerun ? Job.load(table, jobId) : null;
     QueryRerun.Result rerunResult =

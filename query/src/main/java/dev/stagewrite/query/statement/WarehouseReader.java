@@ -235,6 +235,7 @@ record WarehouseReader(Warehouse warehouse) {
                         property ->
                             !property.getKey().startsWith(TableHead.JOB_PROPERTY_PREFIX)
                                 && !property.getKey().equals(JobProperties.CREATION_PROPERTY)
+                                && !property.getKey().equals(TableHead.COPY_PROPERTY)
                                 && !property
                                     .getKey()
                                     .startsWith(StoredChecks.SCOPE_PROPERTY_PREFIX))
