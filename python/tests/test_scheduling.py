@@ -1,6 +1,7 @@
 """Retries and clears of a scheduler's task, against a real cluster."""
 
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
@@ -65,6 +66,51 @@ def test_query_of_own_table_needs_job_id(cluster, client, tmp_path):
     for attempt in (ATTEMPT, ATTEMPT, replace(ATTEMPT, task_id="renamed")):
         publish_task(client, query, attempt, "fee")
     assert cluster.read_rows(table) == [[110]]
+
+
+@pytest.mark.parametrize("source", ["balances", "balance_view"])
+@pytest.mark.parametrize("options", [{}, {"mode": "upsert", "keys": ["id"]}])
+def test_query_that_names_own_table_needs_job_id(client, source, options):
+    schema = f"billing_{uuid.uuid4().hex}"
+    client.run_sql(
+        f"CREATE TABLE {schema}.balances AS SELECT 1 AS id, 100 AS balance;"
+        f"CREATE VIEW {schema}.balance_view AS FROM {schema}.balances"
+    )
+    query = Query(
+        table=f"s3://warehouse/{schema}/balances",
+        sql=f"SELECT id, balance + 10 AS balance FROM {schema}.{source}",
+        **options,
+    )
+
+    with pytest.raises(stagewrite.InvalidInputError, match="reads its own table"):
+        publish_task(client, query, ATTEMPT)
+
+
+def test_delete_and_compaction_need_no_job_id(cluster, client, table):
+    client.run_job(create_query(table, "overwrite", 2), "base")
+
+    publish_task(client, Query(table=table, mode="delete", where="range = 0"), ATTEMPT)
+    publish_task(client, Query(table=table, mode="compact"), ATTEMPT)
+    for options in ({"where": "range = 2"}, {"mode": "upsert", "keys": ["range"]}):
+        query = Query(table=table, sql="FROM range(2, 3)", **options)
+        publish_task(client, query, ATTEMPT)
+
+    assert cluster.read_rows(table) == [[1], [2]]
+
+
+def test_cleared_task_reads_the_corrected_view(cluster, client, table):
+    view = f"views.charges_{uuid.uuid4().hex}"
+    query = Query(table=table, sql=f"FROM {view}")
+    client.run_sql(f"CREATE VIEW {view} AS SELECT 10 AS amount")
+    with cluster.pause_worker():
+        client.submit_job(query, "day-7", should_commit=False)
+        client.run_sql(f"CREATE OR REPLACE VIEW {view} AS SELECT 200 AS amount")
+        with pytest.raises(stagewrite.InvalidInputError, match="still running"):
+            client.submit_job(query, "day-7", should_commit=False)
+
+    publish_task(client, query, ATTEMPT, "day-7")
+
+    assert cluster.read_rows(table) == [[200]]
 
 
 def test_appends_once_under_any_task_key(client, table):

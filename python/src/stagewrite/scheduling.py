@@ -70,7 +70,7 @@ def publish_task(
 
 
 def _check_repeatable(client: Client, query: Query) -> None:
-    if query.mode == "append" or (query.inputs and client.reads_own_table(query)):
+    if query.mode == "append" or client.reads_own_table(query):
         action = "appends to" if query.mode == "append" else "reads its own table"
         raise InvalidInputError(
             f"job_id is missing. The query {action} {query.table}, so a repetition "

@@ -9,6 +9,7 @@ import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputChanges;
+import dev.stagewrite.planner.statement.DefinitionChecker;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +27,7 @@ public final class QueryJobOpener {
 
   /**
    * Opens the request's job. Without {@code shouldRestart}, an unfinished job of which an input
-   * file was replaced is invalid input. So is a committed job that fails {@link
+   * file, a view or a macro was replaced is invalid input. So is a committed job that fails {@link
    * InputChanges#checkCommittedJob}.
    */
   public static Result openJob(
@@ -42,12 +43,14 @@ public final class QueryJobOpener {
             : opener.openDerivedJob(request.jobId(), request.toOptions(), planner);
     Job job = opened.job();
     if (job == null) {
+      if (opened.state().status() != JobState.Status.COMMITTED) {
+        return new Result(opened, opened.isNew(), List.of());
+      }
+      DefinitionChecker.checkCommittedJob(table, request.jobId(), opened.state());
       return new Result(
           opened,
           opened.isNew(),
-          opened.state().status() == JobState.Status.COMMITTED
-              ? InputChanges.checkCommittedJob(table, opened.state(), request.inputs())
-              : List.of());
+          InputChanges.checkCommittedJob(table, opened.state(), request.inputs()));
     }
     if (opened.state().status() == JobState.Status.COMMITTING) {
       // A job that turns out to be published is reported like any committed job.
@@ -60,6 +63,7 @@ public final class QueryJobOpener {
     List<String> warnings = new ArrayList<>(QueryPlan.of(job).report().warnings());
     if (!opened.isNew()) {
       JobStages.checkTiling(job);
+      DefinitionChecker.checkOpenJob(job);
       warnings.addAll(InputChanges.checkOpenJob(job, request.inputs()));
     }
     return new Result(opened, opened.isNew(), warnings);

@@ -10,6 +10,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputChanges;
+import dev.stagewrite.planner.statement.DefinitionChecker;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,9 +41,7 @@ final class AttachmentChecker {
 
   /** Returns false if the comparison needs more than {@code timeout}, and throws its refusal. */
   boolean awaitComparison(JobSubmission submission, Duration timeout) {
-    if (submission.isResumeOnly()
-        || submission.shouldRestart()
-        || submission.query().inputs().isEmpty()) {
+    if (submission.isResumeOnly() || submission.shouldRestart()) {
       return true;
     }
     SubmissionKey key = submission.toSubmissionKey();
@@ -84,10 +83,12 @@ final class AttachmentChecker {
           .findState()
           .map(JobStateMachine.Observation::state)
           .filter(state -> !state.hasEnded() && JobEntry.of(submission, 0).hasOptionsOf(state))
+          .map(state -> Job.load(table, request.jobId(), state))
           .ifPresent(
-              state ->
-                  InputChanges.checkOpenJob(
-                      Job.load(table, request.jobId(), state), request.inputs()));
+              job -> {
+                DefinitionChecker.checkOpenJob(job);
+                InputChanges.checkOpenJob(job, request.inputs());
+              });
     } catch (StagewriteException e) {
       throw e.getCode() == ErrorCode.INVALID_INPUT
           ? new StagewriteException(

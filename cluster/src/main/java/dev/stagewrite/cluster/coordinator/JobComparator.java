@@ -10,6 +10,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputChanges;
+import dev.stagewrite.planner.statement.DefinitionChecker;
 
 /** Lets a scheduler tell a repetition of a job from a new write. It writes nothing. */
 final class JobComparator {
@@ -35,13 +36,14 @@ final class JobComparator {
 
   private static boolean hasSameInputs(Table table, QueryRequest request, JobState state) {
     try {
-      return InputChanges.checkOpenJob(Job.load(table, request.jobId(), state), request.inputs())
-          .isEmpty();
+      Job job = Job.load(table, request.jobId(), state);
+      DefinitionChecker.checkOpenJob(job);
+      return InputChanges.checkOpenJob(job, request.inputs()).isEmpty();
     } catch (StagewriteException e) {
       if (e.getCode().isRetryable()) {
         throw e;
       }
-      // An input file was replaced, or the plan is gone because its version expired.
+      // An input file or a view was replaced, or the plan is gone because its version expired.
       return false;
     }
   }

@@ -12,6 +12,9 @@ import dev.stagewrite.core.storage.RecordFormat;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.parquet.predicate.InputFilter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,10 +25,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the inputs of a job were when it was planned. It is stored with the plan, and outlives that
  * of a committed job, so that a repeated submission can tell whether they changed.
+ *
+ * @param definitions the views and macros that the plan has expanded; empty before format version 4
  */
-record InputInventory(Map<String, Entry> inputs) {
+record InputInventory(
+    Map<String, Entry> inputs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PinnedDefinition> definitions) {
   private static final RecordFormat<InputInventory> FORMAT =
       RecordFormat.of("inventory", InputInventory.class);
+
+  InputInventory {
+    definitions = Objects.requireNonNullElse(definitions, List.of());
+  }
 
   /**
    * One input: its listing, or the snapshot of an Iceberg table that has one.
@@ -75,6 +86,14 @@ record InputInventory(Map<String, Entry> inputs) {
           : files.stream()
               .filter(file -> directories.contains(DirectoryColumns.getDirectory(file.location())))
               .toList();
+    }
+  }
+
+  static InputInventory of(Payload payload) {
+    try (InputStream stream = payload.openStream()) {
+      return FORMAT.decodeRecord(stream.readAllBytes(), TableLayout.INVENTORY_NAME);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

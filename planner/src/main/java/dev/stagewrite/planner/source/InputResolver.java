@@ -88,7 +88,8 @@ public final class InputResolver {
                         pass.scans().getOrDefault(name, List.of()))));
     return pass.job()
         .withAttachments(
-            Map.of(TableLayout.INVENTORY_NAME, new InputInventory(inventory).toPayload()));
+            Map.of(
+                TableLayout.INVENTORY_NAME, new InputInventory(inventory, List.of()).toPayload()));
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.planner.assignment.JsonColumns;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.planner.source.PinnedDefinition;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.Alteration;
 import dev.stagewrite.sql.statement.QualifiedName;
@@ -37,8 +38,7 @@ import org.apache.iceberg.Schema;
 
 /**
  * Converts a request whose SQL names tables, or is a statement that writes, to one over inputs
- * alone. It runs when a job is planned, so a job's options have the user's text, and a resumed job
- * does not depend on the present views.
+ * alone. It runs when a job is planned, so a job's options have the user's text.
  */
 public final class StatementBinder {
 
@@ -79,7 +79,9 @@ public final class StatementBinder {
     return new Binding(
         binder.resolver.addInputs(binding.request().withChecks(checks)),
         binding.head(),
-        binding.completion());
+        job ->
+            PinnedDefinition.addToJob(
+                binding.completion().apply(job), binder.resolver.listDefinitions()));
   }
 
   /** Returns the mode of the job of {@code statement}. */

@@ -12,6 +12,7 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputResolver;
+import dev.stagewrite.planner.source.PinnedDefinition;
 import dev.stagewrite.sql.analysis.FunctionCatalog;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
@@ -26,6 +27,7 @@ import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.SqlParser;
 import dev.stagewrite.sql.syntax.TableSource.NamedTable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -59,6 +61,7 @@ public final class TableResolver {
   private final Map<Source, String> inputNames = new LinkedHashMap<>();
   private final Map<QualifiedName, Optional<String>> views = new HashMap<>();
   private final Map<QualifiedName, Optional<Macro>> macros = new HashMap<>();
+  private final List<PinnedDefinition> definitions = new ArrayList<>();
   private final Set<Location> expandingDefinitions = new HashSet<>();
 
   /** The inputs of {@code request} hide the tables of their names. */
@@ -100,6 +103,23 @@ public final class TableResolver {
           }
         });
     return resolved.withInputs(inputs).withInputVersions(versions);
+  }
+
+  /** Returns the views and macros that this resolver has expanded. */
+  List<PinnedDefinition> listDefinitions() {
+    return List.copyOf(definitions);
+  }
+
+  private Optional<String> pinDefinition(ObjectKind kind, QualifiedName name) {
+    Optional<String> sql = warehouse.findDefinition(kind, name);
+    sql.ifPresent(
+        text ->
+            definitions.add(
+                PinnedDefinition.of(
+                    Warehouse.formatKind(kind) + " " + name,
+                    warehouse.locateDefinition(kind, name),
+                    text)));
+    return sql;
   }
 
   private Query parseQuery(String sql) {
@@ -194,8 +214,7 @@ public final class TableResolver {
 
   private Optional<String> findView(QualifiedName name) {
     if (!views.containsKey(name)) {
-      views.put(
-          name, warehouse.findDefinition(ObjectKind.VIEW, name).map(sql -> expandView(name, sql)));
+      views.put(name, pinDefinition(ObjectKind.VIEW, name).map(sql -> expandView(name, sql)));
     }
     return requireNonNull(views.get(name));
   }
@@ -241,7 +260,7 @@ public final class TableResolver {
       macros.put(
           name,
           mayBeMacro
-              ? warehouse.findDefinition(ObjectKind.MACRO, name).map(sql -> parseMacro(name, sql))
+              ? pinDefinition(ObjectKind.MACRO, name).map(sql -> parseMacro(name, sql))
               : Optional.empty());
     }
     return requireNonNull(macros.get(name));
