@@ -34,6 +34,7 @@ import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.Compaction;
 import dev.stagewrite.planner.source.IcebergSource;
+import dev.stagewrite.planner.source.ReimportedFiles;
 import dev.stagewrite.sql.analysis.BoundQuery;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
@@ -418,6 +419,13 @@ final class RefreshPlanner {
     if (snapshotId == null || !(input.source() instanceof IcebergSource source)) {
       return FileChanges.of(table.getEnvironment(), oldFiles, files, List.of());
     }
+    ReimportedFiles.findFile(table.getEnvironment(), source, snapshotId, oldFiles.files())
+        .ifPresent(
+            location -> {
+              throw new FullRunException(
+                  "Input '%s' may have imported %s again, with other rows"
+                      .formatted(files.name(), location));
+            });
     return FileChanges.of(
         table.getEnvironment(), oldFiles, files, Compaction.listCompactions(source, snapshotId));
   }

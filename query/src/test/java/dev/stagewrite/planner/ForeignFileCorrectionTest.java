@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
@@ -15,6 +16,7 @@ import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
+import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.inspect.TableVerifier;
@@ -34,6 +36,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
@@ -135,6 +138,35 @@ class ForeignFileCorrectionTest extends QueryTestBase {
                 "FROM existing",
                 Map.of("existing", List.of(Location.of(metadataFile)))));
     assertThat(job.getPlan().readsTable()).isTrue();
+  }
+
+  @Test
+  void refreshIsFullAfterAPathWasImportedAgain() throws Exception {
+    appendFile("/rows.parquet");
+    runRefresh("first");
+    appendFile("/other.parquet");
+    assertThat(runRefresh("second").reason()).doesNotContain("may have imported");
+
+    table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    appendFile("/rows.parquet");
+
+    RefreshReport report = runRefresh("third");
+    assertThat(report.method()).isEqualTo(RefreshReport.Method.FULL);
+    assertThat(report.reason()).contains("may have imported", "rows.parquet");
+  }
+
+  private RefreshReport runRefresh(String jobId) {
+    Job job =
+        openJob(
+            QueryRequest.of(
+                    jobId,
+                    Location.of(directory.resolve("days")),
+                    "SELECT DISTINCT day FROM invoices",
+                    Map.of("invoices", List.of(LOCATION)))
+                .withIncremental(IncrementalMode.AUTOMATIC));
+    RefreshReport report = RefreshTestBase.getReport(job);
+    JobRunner.runJob(job, directory.resolve("scratch"), 1);
+    return report;
   }
 
   private void appendFile(String name) throws Exception {
