@@ -9,6 +9,5 @@
 - **Fix:** `NameQualifier` gives each table a unique alias, qualifies each column and writes out each star, before these rules. DuckDB must bind the
   result to a plan of the same structure, or else no rule may add a column or move a name. `ColumnsExpander` and three refusals are deleted. Reading
   the resolution from the bound plan was rejected: the plan has column indexes, but no table names, and no locations for repeated keys. So
-  `NameResolver` still proposes each meaning, and the binder checks it. Cost: a query that needs a rule, or has a quotient or `COLUMNS`, is printed,
-  parsed and bound once more. Other queries keep their text.
+  `NameResolver` still proposes each meaning, and the binder checks it. Cost: a query that needs a rule, or has `COLUMNS`, is printed, parsed and bound once more, and its first rule runs twice. Other queries keep their text.
 - **Test:** `CollidingNameTest`; the last cases of `exact_arithmetic.sql`; `rewrites.txt`.

@@ -372,3 +372,9 @@ SELECT median(amount) FILTER (random() < 0.5) FROM t
 
 SELECT round(u.rowid / 4) FROM t u
 -- error: the meaning of its names cannot be verified
+
+SELECT cast_to_type(201 / 200, NULL::DECIMAL(9, 2))
+-- 1.01
+
+SELECT round(id / 2) FROM t amount WHERE EXISTS (FROM t u WHERE amount.id = u.id + 3)
+-- 2.0

@@ -158,6 +158,16 @@ final class ConsumerRewriter {
       case "sign" ->
           findQuotient(call.getOperand(0))
               .map(value -> call.withOperand(0, value.toCall(FractionFunction.DOUBLE)));
+      case "cast_to_type" ->
+          findQuotient(call.getOperand(0))
+              .flatMap(
+                  value ->
+                      convertQuotient(
+                          value, names.getTypes().getType(call.getOperand(1)), /* isTry= */ false))
+              .map(
+                  operand ->
+                      call.withOperand(0, operand)
+                          .withOperand(1, rewriter.mapChild(call.getOperand(1))));
       case "nullif" ->
           analyzer
               .findOperands(names.resolveTerms(call.listOperands()))
@@ -201,12 +211,19 @@ final class ConsumerRewriter {
 
   private Optional<SqlExpression> rewriteCast(Cast cast, Formula value) {
     SqlType type = names.getTypes().getType(cast.withOperand(editor.createExpression("NULL")));
+    return convertQuotient(value, type, cast.isTry()).map(cast::withOperand);
+  }
+
+  /**
+   * Returns the operand whose cast to {@code type} is that of the exact {@code value}, unless its
+   * DOUBLE suffices.
+   */
+  private Optional<SqlExpression> convertQuotient(Formula value, SqlType type, boolean isTry) {
     if (type.equals(SqlType.BOOLEAN)) {
-      return Optional.of(cast.withOperand(value.toCall(FractionFunction.DOUBLE)));
+      return Optional.of(value.toCall(FractionFunction.DOUBLE));
     }
     return type.containsType(TypeResolver::isExact) && !type.containsType(SqlType::isFloatingPoint)
-        ? Optional.of(
-            cast.withOperand(roundToScale(value, TypeResolver.getScale(type), cast.isTry())))
+        ? Optional.of(roundToScale(value, TypeResolver.getScale(type), isTry))
         : Optional.empty();
   }
 

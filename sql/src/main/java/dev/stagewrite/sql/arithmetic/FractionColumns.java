@@ -207,7 +207,7 @@ final class FractionColumns {
     if (query.body() instanceof Select select
         && query.modifiers().isEmpty()
         && select.groupBy().equals(GroupBy.NONE)
-        && select.items().stream().allMatch(Item::isUnnamedColumn)) {
+        && select.items().stream().allMatch(item -> isUnreadColumn(select, item))) {
       // No clause can refer to an item, so its DOUBLE is not needed.
       List<Item> items = new ArrayList<>();
       for (Item item : select.items()) {
@@ -241,6 +241,13 @@ final class FractionColumns {
       }
     }
     return Projections.projectQuery(rewriter.mapChild(query), outputs.size(), items);
+  }
+
+  /** Returns whether {@code item} is one column, whose alias {@code select} does not read. */
+  private static boolean isUnreadColumn(Select select, Item item) {
+    return new Item(item.expression()).isUnnamedColumn()
+        && !select.hasNode(
+            ColumnReference.class, column -> column.getName().equalsIgnoreCase(item.alias()));
   }
 
   /**

@@ -26,7 +26,9 @@ import dev.stagewrite.sql.syntax.SqlExpression.PositionalReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
+import dev.stagewrite.sql.syntax.TableSource.DerivedTable;
 import dev.stagewrite.sql.syntax.TableSource.JoinedTables;
+import dev.stagewrite.sql.syntax.TableSource.NamedTable;
 import dev.stagewrite.sql.syntax.TableSource.NoTable;
 import dev.stagewrite.sql.syntax.TableSource.Pivot;
 import dev.stagewrite.sql.syntax.TableSource.Show;
@@ -77,7 +79,7 @@ public final class NameQualifier {
 
   private Optional<AnalysisContext> verifyQuery(Query query) {
     AnalysisContext result = context.withQuery(query);
-    if (!hasSamePlan(result, context)) {
+    if (!hasSamePlan(result, query)) {
       return Optional.empty();
     }
     // DuckDB compares the keys of a NATURAL join in an order of its own, so USING has another plan.
@@ -130,15 +132,34 @@ public final class NameQualifier {
         NodeMapper.replaceNode(result.getQuery(), select, select.withItems(items)));
   }
 
-  private static boolean hasSamePlan(AnalysisContext result, AnalysisContext original) {
+  /** {@code result} is the printed {@code query}. */
+  private boolean hasSamePlan(AnalysisContext result, Query query) {
     List<Object> structure = result.tryBind().listStructure();
     // Printing adds a projection above VALUES.
-    return structure.equals(original.getPlan().listStructure())
-        || structure.equals(
-            original
-                .withSql(SyntaxPrinter.formatQuery(original.getEngine(), original.getQuery()))
-                .tryBind()
-                .listStructure());
+    if (structure.equals(context.getPlan().listStructure())
+        || structure.equals(bindStructure(context.getQuery()))) {
+      return true;
+    }
+    // Before x.y binds to an outer table, the binder adds an inner column x to its scan.
+    List<Object> expected = bindStructure(scanAllColumns(context.getQuery()));
+    return !expected.isEmpty() && expected.equals(bindStructure(scanAllColumns(query)));
+  }
+
+  private List<Object> bindStructure(Query query) {
+    return context
+        .withSql(SyntaxPrinter.formatQuery(context.getEngine(), query))
+        .tryBind()
+        .listStructure();
+  }
+
+  private static Query scanAllColumns(Query query) {
+    return NodeMapper.transformTree(
+        query,
+        node ->
+            node instanceof FromItem table && table.source() instanceof NamedTable
+                ? new FromItem(new DerivedTable(TypeResolver.selectAll(table)))
+                    .withAlias(table.getName())
+                : node);
   }
 
   private Query mapQuery(Query query, Position outer) {

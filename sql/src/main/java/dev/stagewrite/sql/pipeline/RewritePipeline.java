@@ -164,12 +164,9 @@ public final class RewritePipeline {
             .anyMatch(rule -> rule.appliesTo(context));
   }
 
-  /**
-   * Spares most queries the qualification. Only a quotient or COLUMNS needs it to be recognized.
-   */
+  /** Spares most queries the qualification. A rule cannot tell whether it applies to a COLUMNS. */
   private static boolean mayNeedRule(AnalysisContext context) {
     return context.hasNode(Star.class, Star::isColumns)
-        || ExactArithmeticRule.mayHaveQuotient(context)
         || QUALIFIED_RULES.stream().anyMatch(rule -> rule.appliesTo(context));
   }
 
