@@ -10,7 +10,7 @@ takes any error for the end of the log. Its `deleteFully` left the working datab
 
 **Fix.** Every node verifies its log itself, keeps hard links to it until Ratis has loaded the last entry, and uses the policy `EXCEPTION`. `deleteTree` throws on an error, the database
 needs a new directory, and a body is looked up again before it is deleted. Only `DamagedFileException` or a missing file answers 410, except for a single copy, which its reader recomputes.
-The scan also removes segments that a failed purge left before a gap, and a start completes the installation of a snapshot that was interrupted between its two renames.
+The scan also removes segments that a failed purge left before a gap or that are damaged, if the snapshot covers them, and a start completes the installation of a snapshot that was interrupted between its two renames.
 
 **Cost.** A start reads the log once more, and makes three more directory syncs.
 

@@ -57,6 +57,14 @@ final class SnapshotStorage implements StateMachineStorage {
     DurableFiles.createDirectory(directory);
     loadLatestSnapshot();
     SnapshotInfo snapshot = latest;
+    if (snapshot != null) {
+      // Ratis gives the old snapshots this name, and ignores a failure to delete them.
+      for (Path path : DurableFiles.listDirectory(requireNonNull(directory.getParent()))) {
+        if (String.valueOf(path.getFileName()).startsWith("snapshots.tmp")) {
+          DurableFiles.deleteTree(path);
+        }
+      }
+    }
     return snapshot == null ? -1 : snapshot.getIndex();
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -86,6 +87,14 @@ final class TornLogTail {
         file.skipIntactEntries(segment.startIndex());
         continue;
       }
+      if (segment.endIndex() != null
+          && segment.endIndex() <= snapshotIndex
+          && !file.isIntact(segment)) {
+        // Only a follower that lags could use these entries, and it can receive the snapshot.
+        obsolete = segments.subList(0, segments.indexOf(segment) + 1);
+        lastIndex = segment.endIndex();
+        continue;
+      }
       if (openSegment != null || segment.startIndex() != lastIndex + 1) {
         if (openSegment != null
             || segment.startIndex() <= lastIndex
@@ -147,12 +156,22 @@ final class TornLogTail {
     return segments;
   }
 
+  private boolean isIntact(Segment closedSegment) throws IOException {
+    try {
+      return Objects.equals(
+          closedSegment.endIndex(), skipIntactEntries(closedSegment.startIndex()));
+    } catch (DamagedFileException e) {
+      return false;
+    }
+  }
+
   /** Moves {@link #offset} behind the last intact entry, and returns the index of that entry. */
   private long skipIntactEntries(long startIndex) throws IOException {
     if (!isPrefixOf(SEGMENT_HEADER, 0)) {
       offset = 0;
       throw createCorruptionException();
     }
+    offset = SEGMENT_HEADER.length;
     long nextIndex = startIndex;
     for (int end = findChecksumOffset(); end > 0; end = findChecksumOffset()) {
       if (end > dataEnd

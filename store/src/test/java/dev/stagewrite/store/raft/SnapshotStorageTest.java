@@ -26,7 +26,9 @@ class SnapshotStorageTest {
   @Test
   void completesInstallationThatEndedBetweenItsRenames() throws IOException {
     Files.createDirectories(directory.resolve("transfers/request/2_20"));
+    Path replaced = Files.createDirectories(directory.resolve("snapshots.tmp20270101/1_5"));
     assertThat(new SnapshotStorage(directory).recoverLatestIndex()).isEqualTo(20);
+    assertThat(replaced).doesNotExist();
     Files.createDirectories(directory.resolve("transfers/unfinished/2_30"));
     assertThat(new SnapshotStorage(directory).recoverLatestIndex()).isEqualTo(20);
   }

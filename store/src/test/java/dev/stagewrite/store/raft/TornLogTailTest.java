@@ -124,6 +124,18 @@ class TornLogTailTest {
   }
 
   @Test
+  void removesDamagedSegmentOnlyIfSnapshotCoversIt() throws IOException {
+    Path earlier = writeSegment("log_0-1", 0, 1);
+    Path damaged = writeSegment("log_2-4", 2, 3);
+    writeSegment("log_inprogress_5", 5, 6);
+    assertThatThrownBy(() -> recoverSegments(3, -1)).isInstanceOf(DamagedFileException.class);
+    assertThat(damaged).exists();
+    assertThat(recoverSegments(4, 6)).isEqualTo(6);
+    assertThat(earlier).doesNotExist();
+    assertThat(damaged).doesNotExist();
+  }
+
+  @Test
   void refusesSegmentWithEntriesOfAnother() throws IOException {
     writeSegment("log_0-1", 2, 3);
     assertThatThrownBy(() -> recoverSegments(-1, -1)).isInstanceOf(DamagedFileException.class);
