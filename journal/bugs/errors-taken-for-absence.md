@@ -12,4 +12,7 @@ false after an error. The Parquet decoders report malformed content as an `IOExc
 (`config/forbidden-apis.txt`); `LocalFiles` replaces them. A failed read of a scratch file is unchecked, and so bypasses the decoders' handlers. Between nodes the new code is sent as
 `FAILURE`, because release 0.4.0 refuses an unknown one. Creating a table still tolerates an outage of listings, on which a writer must not depend.
 
+`drop` and `verify` confirm a HEAD's 404 with a GET, because a gateway's 404 looks the same. `copy` needs the pointer records, and `copy` and `gc` fail if the listing that checks a
+pointer of release 0.1.0 does.
+
 **Tests.** `TemporaryErrorTest`, `TableCatalogTest`, `InspectionTest`, `ChannelReadsTest`, and the static check.

@@ -34,6 +34,15 @@ public final class PointerHistory {
    * was ahead of it. Pointer records cover every other head, for which this sends no request.
    */
   public void checkHead(Optional<TableHead> head) {
+    checkHead(head, /* toleratesOutage= */ true);
+  }
+
+  /** Like {@link #checkHead}, for cleanup and copies, which must fail if the listing does. */
+  public void requireCheckedHead(Optional<TableHead> head) {
+    checkHead(head, /* toleratesOutage= */ false);
+  }
+
+  private void checkHead(Optional<TableHead> head, boolean toleratesOutage) {
     if (table.isInCatalog() || head.filter(TableHead::hasChecksum).isPresent()) {
       return;
     }
@@ -44,7 +53,7 @@ public final class PointerHistory {
       // below that of a tombstone.
       laterValues = listValues().tailMap(head.isPresent() ? number : 0, false);
     } catch (StagewriteException e) {
-      if (e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
+      if (!toleratesOutage || e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
         throw e;
       }
       // A job must not depend on listings. Cleanup does, and repeats this check.

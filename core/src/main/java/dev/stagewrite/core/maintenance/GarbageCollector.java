@@ -87,7 +87,7 @@ public final class GarbageCollector {
                 .distinct()
                 .toList());
     Optional<TableHead> firstHead = table.findHead();
-    new PointerHistory(table).checkHead(firstHead);
+    new PointerHistory(table).requireCheckedHead(firstHead);
     if (table.isInCatalog()) {
       states.values().removeIf(state -> !StateReconciler.belongsToTable(state, firstHead));
     }

@@ -86,7 +86,7 @@ public final class TableCopier {
     }
     Map<String, JobState> targetStates = new TreeMap<>(new JobInspector(target).listStates());
     TableHead head = source.loadHeadOfAnyLocation();
-    new PointerHistory(source).checkHead(Optional.of(head));
+    new PointerHistory(source).requireCheckedHead(Optional.of(head));
     WriterVersion.checkPointerValue(source.getLocation(), head.pointerValue());
     PointerRecordCopier recordCopier = checkTarget(head, targetStates);
     if (previous == null) {

@@ -164,13 +164,27 @@ public final class TableDropper {
   }
 
   private boolean hasMarker() {
-    return store.headObject(layout.getDropMarker()).isPresent();
+    return findMarker().isPresent();
+  }
+
+  /** A response to HEAD has no error code, so only a GET tells absence from a gateway's 404. */
+  private Optional<ObjectInfo> findMarker() {
+    Location location = layout.getDropMarker();
+    return store
+        .headObject(location)
+        .or(
+            () ->
+                store
+                    .getObject(location)
+                    .map(
+                        object ->
+                            new ObjectInfo(location, object.content().length, object.etag())));
   }
 
   private void finishDrop(Drop drop, Deleter deleter, Set<Location> unknownLocations) {
     BooleanSupplier isActive =
         () ->
-            store.headObject(layout.getDropMarker()).equals(Optional.of(drop.marker()))
+            findMarker().equals(Optional.of(drop.marker()))
                 && !hasEnded(drop.tombstone().dropCount());
     deleteTable(drop, deleter, unknownLocations, isActive);
     if (isActive.getAsBoolean()) {

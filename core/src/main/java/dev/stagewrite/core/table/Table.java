@@ -194,12 +194,13 @@ public final class Table {
    * lack access to the pointer records. A table without a version is invalid input.
    */
   public TableHead loadHead() {
-    return checkLocation(loadHeadOfAnyLocation());
+    return checkLocation(
+        pointer.readHead(/* isWriter= */ false).orElseThrow(this::describeAbsence));
   }
 
-  /** Reads the head as {@link #loadHead} does, but also that of a copied or moved table. */
+  /** Reads the head, also that of a copied or moved table. Needs access to the pointer records. */
   public TableHead loadHeadOfAnyLocation() {
-    return pointer.readHead(/* isWriter= */ false).orElseThrow(this::describeAbsence);
+    return pointer.readHead(/* isWriter= */ true).orElseThrow(this::describeAbsence);
   }
 
   private TableHead checkLocation(TableHead head) {

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.maintenance.TableDropper;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestTable;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -49,5 +53,29 @@ class TemporaryErrorTest {
 
     failRequests(fixture.table.getLayout().getDropMarker(), ErrorCode.ACCESS_DENIED);
     assertThat(reader.readHead()).isNotNull();
+  }
+
+  @Test
+  void copyNeedsRecordsThatReaderMayLack() {
+    fixture.commitJob("first", APPEND, "a");
+    failRequests(fixture.table.getLayout().getPointerRecord(2), ErrorCode.ACCESS_DENIED);
+
+    assertThat(fixture.table.loadHead()).isNotNull();
+    assertFailure(fixture.table::loadHeadOfAnyLocation, ErrorCode.ACCESS_DENIED, "injected");
+  }
+
+  @Test
+  void dropDoesNotTrustHeadRequestForItsMarker() {
+    fixture.commitJob("first", APPEND, "a");
+    Location marker = fixture.table.getLayout().getDropMarker();
+    fixture.fault =
+        (operation, location, request) ->
+            operation == Operation.HEAD && location.equals(marker)
+                ? Optional.empty()
+                : request.get();
+
+    new TableDropper(fixture.table).dropTableWithUuid(fixture.table.loadHead().metadata().uuid());
+
+    assertThat(fixture.listPaths("data")).isEmpty();
   }
 }

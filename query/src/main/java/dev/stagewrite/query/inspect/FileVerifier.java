@@ -134,13 +134,20 @@ final class FileVerifier {
     problems.accept(StagewriteException.describeFailure(failure));
   }
 
+  /** A response to HEAD has no error code, so only a GET tells absence from a gateway's 404. */
+  private StagewriteException explainAbsence(Location location) {
+    return environment.store().getBoundedObject(location, 0).isEmpty()
+        ? StagewriteException.ofInvalidInput("%s does not exist", location)
+        : StagewriteException.of(
+            ErrorCode.STORE_UNAVAILABLE, "HEAD %s answered 404, but the object exists", location);
+  }
+
   private ParquetFooter verifyFooter(RecordedFile file) {
     ObjectInfo object =
         environment
             .store()
             .headObject(file.location())
-            .orElseThrow(
-                () -> StagewriteException.ofInvalidInput("%s does not exist", file.location()));
+            .orElseThrow(() -> explainAbsence(file.location()));
     requireEqual(file, "sizeBytes", object.sizeBytes(), file.sizeBytes());
     ParquetFooter footer =
         ParquetFooter.read(environment.store(), file.location(), object.etag(), file.sizeBytes());
