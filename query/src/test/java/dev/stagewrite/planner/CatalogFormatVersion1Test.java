@@ -27,10 +27,15 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +105,35 @@ class CatalogFormatVersion1Test {
 
       assertThat(new TableVerifier(environment).verifyTable(LOCATION, 1L, true).problems())
           .isEmpty();
+    }
+  }
+
+  @Test
+  void readsCurrentOfTwoSnapshotsWithOneSequenceNumber() throws Exception {
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory))) {
+      environment =
+          Environment.fromVariables(
+              Map.of(Catalogs.FILE_VARIABLE, catalog.writeProperties(directory).toString()));
+      runJob(QueryRequest.of("first", LOCATION, "SELECT 1 AS id", Map.of()));
+      runJob(QueryRequest.of("second", LOCATION, "SELECT 2 AS id", Map.of()));
+      TableOperations operations =
+          ((HasTableOperations)
+                  catalog.backend.loadTable(TableIdentifier.of("billing", "invoices")))
+              .operations();
+      TableMetadata base = operations.current();
+      // As in a replacement that was built before the second job, it has no parent.
+      Snapshot replacement =
+          SnapshotParser.fromJson(
+              """
+              {"snapshot-id": 7, "sequence-number": 2, "timestamp-ms": %d, "manifest-list": "%s", "summary": {"operation": "append"}}
+              """
+                  .formatted(
+                      base.lastUpdatedMillis(), base.snapshots().get(0).manifestListLocation()));
+      operations.commit(
+          base, TableMetadata.buildFrom(base).setBranchSnapshot(replacement, "main").build());
+
+      assertIds(null, "1");
+      assertFailure(() -> assertIds(2L, ""), ErrorCode.INVALID_INPUT, "ambiguous");
     }
   }
 

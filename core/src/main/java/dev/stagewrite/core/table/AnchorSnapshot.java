@@ -34,6 +34,17 @@ public final class AnchorSnapshot {
     return findParent(metadata).map(Snapshot::snapshotId).orElse(snapshotId ^ 1);
   }
 
+  /**
+   * Returns the requirement that the table still has no anchor. A delayed request for one lowers
+   * the sequence number, after which a fenced commit could apply. An empty table needs none: a
+   * catalog that gets anchors refuses its invented parent, and pyiceberg the requirement.
+   */
+  static Optional<UpdateRequirement> findAbsenceRequirement(TableMetadata metadata) {
+    return metadata.currentSnapshot() != null && metadata.ref(TAG_NAME) == null
+        ? Optional.of(new UpdateRequirement.AssertRefSnapshotID(TAG_NAME, null))
+        : Optional.empty();
+  }
+
   /** Returns the current snapshot, or else the anchor. */
   static Optional<Snapshot> findParent(TableMetadata metadata) {
     return Optional.ofNullable(metadata.currentSnapshot())

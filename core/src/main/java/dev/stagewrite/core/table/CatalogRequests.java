@@ -61,19 +61,21 @@ final class CatalogRequests {
     UpdateRequirement branchRequirement =
         new UpdateRequirement.AssertRefSnapshotID(
             SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId());
-    return new UpdateTableRequest(
-        List.of(
-            new UpdateRequirement.AssertTableUUID(base.uuid()),
-            branchRequirement,
-            // Polaris can undo compactions, and lower the last sequence number, to apply an
-            // outdated request. It never does so for a request with two requirements on refs.
-            branchRequirement,
-            new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()),
-            new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()),
-            new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()),
-            new UpdateRequirement.AssertLastAssignedPartitionId(base.lastAssignedPartitionId()),
-            new UpdateRequirement.AssertDefaultSortOrderID(base.defaultSortOrderId())),
-        updates);
+    List<UpdateRequirement> requirements =
+        new ArrayList<>(
+            List.of(
+                new UpdateRequirement.AssertTableUUID(base.uuid()),
+                branchRequirement,
+                // Polaris can undo compactions, and lower the last sequence number, to apply an
+                // outdated request. It never does so for a request with two requirements on refs.
+                branchRequirement,
+                new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()),
+                new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()),
+                new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()),
+                new UpdateRequirement.AssertLastAssignedPartitionId(base.lastAssignedPartitionId()),
+                new UpdateRequirement.AssertDefaultSortOrderID(base.defaultSortOrderId())));
+    AnchorSnapshot.findAbsenceRequirement(base).ifPresent(requirements::add);
+    return new UpdateTableRequest(requirements, updates);
   }
 
   /** Returns a request that uses up {@code sequenceNumber}, and changes nothing else. */

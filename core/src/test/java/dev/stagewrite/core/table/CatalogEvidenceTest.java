@@ -11,6 +11,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
@@ -30,6 +31,7 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -191,6 +193,50 @@ class CatalogEvidenceTest {
   }
 
   @Test
+  void delayedAnchorDoesNotRevokeFence() {
+    TableIdentifier identifier = TableIdentifier.of("billing", "invoices");
+    TableMetadata first = fixture.table.loadHead().metadata();
+    UpdateTableRequest anchorRequest =
+        AnchorSnapshot.prepareRequest(
+            TableMetadata.buildFromEmpty(2)
+                .assignUUID(first.uuid())
+                .setLocation(first.location())
+                .setCurrentSchema(first.schema(), first.lastColumnId())
+                .setDefaultPartitionSpec(first.spec())
+                .setDefaultSortOrder(first.sortOrder())
+                .build(),
+            fixture.table.getEnvironment());
+    Committer committer = new Committer(fixture.stageJob("job", APPEND, "b"));
+    List<Supplier<RESTResponse>> commits = new CopyOnWriteArrayList<>();
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() instanceof UpdateTableRequest commit
+              && commit.updates().stream()
+                  .anyMatch(MetadataUpdate.SetSnapshotRef.class::isInstance)) {
+            commits.add(handler);
+            throw new CommitFailedException("Delayed");
+          }
+          return handler.get();
+        };
+    assertThatThrownBy(committer::commitJob).isInstanceOf(RuntimeException.class);
+    catalog.fault = TestCatalog.NO_FAULT;
+    new JobStateMachine(fixture.table, "job").abortJob("test");
+
+    OtherEngine otherEngine = new OtherEngine(catalog, fixture, identifier);
+    otherEngine.replaceTable();
+    CatalogHandlers.updateTable(catalog.backend, identifier, anchorRequest);
+    catalog
+        .backend
+        .loadTable(identifier)
+        .manageSnapshots()
+        .setCurrentSnapshot(first.currentSnapshot().snapshotId())
+        .commit();
+
+    assertThatThrownBy(commits.get(0)::get).hasMessageContaining("stagewrite-anchor");
+    assertThat(fixture.readRows()).containsExactly("a");
+  }
+
+  @Test
   void jobCommitsAfterItsTableWasEmptiedIfParentsMustExist() {
     TableIdentifier identifier = TableIdentifier.of("billing", "invoices");
     requireKnownParents(identifier);
@@ -242,7 +288,10 @@ class CatalogEvidenceTest {
     committer.commitJob();
 
     assertThat(requirements)
-        .filteredOn(UpdateRequirement.AssertRefSnapshotID.class::isInstance)
+        .filteredOn(
+            requirement ->
+                requirement instanceof UpdateRequirement.AssertRefSnapshotID ref
+                    && ref.refName().equals("main"))
         .hasSize(2);
   }
 

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
+import java.util.function.Consumer;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -67,6 +70,60 @@ class CatalogKnownIssuesTest {
 
     assertThat(fixture.store.headObject(file)).isEmpty();
     expectFailure(() -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
+  void snapshotNamesItsOwnSchemaAfterRivalAddsOneDuringCommit() {
+    Job job = fixture.openJob("job", WriteMode.OVERWRITE, TestTable.SCHEMA.select("amount"), 0);
+    changeDuringCommit(
+        table -> {
+          table.updateSchema().renameColumn("amount", "total").commit();
+          table.updateSchema().renameColumn("total", "amount").commit();
+        });
+
+    new Committer(job).commitJob();
+
+    TableMetadata metadata = fixture.table.loadHead().metadata();
+    expectFailure(
+        () ->
+            assertThat(metadata.currentSnapshot().schemaId())
+                .isEqualTo(metadata.currentSchemaId()));
+  }
+
+  @Test
+  void reusedSpecIdKeepsItsFieldsDuringCommit() {
+    engine.changeTable(
+        table -> {
+          table.updateSpec().addField("region").addField("amount").commit();
+          table.updateSpec().removeField("amount").commit();
+          table.updateSpec().addField("amount").commit();
+        });
+    Job job = fixture.openJob("job", WriteMode.OVERWRITE, 0, "region");
+    changeDuringCommit(
+        table -> {
+          table.expireSnapshots().cleanExpiredMetadata(true).commit();
+          table.updateSpec().removeField("region").commit();
+          table.updateSpec().removeField("amount").commit();
+          table.updateSpec().addField("region").addField("amount").commit();
+        });
+
+    new Committer(job).commitJob();
+
+    expectFailure(
+        () ->
+            assertThat(fixture.table.loadHead().metadata().spec().fields())
+                .isEqualTo(job.getSpec().fields()));
+  }
+
+  private void changeDuringCommit(Consumer<org.apache.iceberg.Table> change) {
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null) {
+            catalog.fault = TestCatalog.NO_FAULT;
+            engine.changeTable(change);
+          }
+          return handler.get();
+        };
   }
 
   private static void expectFailure(ThrowingCallable assertion) {
