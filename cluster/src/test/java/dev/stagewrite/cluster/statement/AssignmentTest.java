@@ -154,6 +154,8 @@ class AssignmentTest extends StatementTestBase {
 
     assertThatThrownBy(() -> run("INSERT INTO ns.t SELECT id, max(code) FROM feed GROUP BY id"))
         .hasMessageContainingAll("'feed.type.code=VARCHAR'", "'feed.type.code=BIGINT'");
+    assertThatThrownBy(() -> run("DELETE FROM ns.t WHERE code IN (SELECT code FROM feed)"))
+        .hasMessageContaining("'feed.type.COLUMN=VARCHAR'");
     assertThat(
             run("INSERT INTO ns.t SELECT id, max(code)::VARCHAR FROM feed GROUP BY id; FROM ns.t"))
         .isEqualTo("[[1, 10]]");
@@ -223,6 +225,18 @@ class AssignmentTest extends StatementTestBase {
             run(
                 "CREATE OR REPLACE TABLE ns.t (id INTEGER, body VARCHAR); INSERT INTO ns.t BY NAME FROM feed; FROM ns.t"))
         .isEqualTo("[[4, on time]]");
+  }
+
+  @Test
+  void lookupInInferredStructGivesCharactersOfFile() throws IOException {
+    writeFeed(
+        "jsonl",
+        "{\"p\": {\"fee\": 0.10, \"at\": \"2027-01-13T09:05:30Z\", \"n\": 12345678901234567.89}}");
+
+    assertThat(run("SELECT p ->> 'fee', p ->> 'at' FROM feed"))
+        .isEqualTo("[[0.10, 2027-01-13T09:05:30Z]]");
+    assertThat(run("SELECT p ->> 'n', (p.fee * 2)::VARCHAR FROM feed"))
+        .isEqualTo("[[12345678901234567.89, 0.20]]");
   }
 
   private void writeFeed(String extension, String text) throws IOException {

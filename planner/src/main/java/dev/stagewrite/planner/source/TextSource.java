@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** CSV or JSON files. The plan fixes their types, and the workers read and check every row. */
 public final class TextSource implements InputSource {
+  private static final Pattern TEXT_MISMATCH_PATTERN =
+      Pattern.compile("Cannot (compare|mix) values of type .*VARCHAR");
+
   private final TextOptions options;
   private final int excludedFileCount;
   private final TextSchema schema;
@@ -304,27 +308,41 @@ public final class TextSource implements InputSource {
 
   /**
    * Returns the result of {@code step}. If it refuses its input, the message also names the columns
-   * of {@code sources} that have no type because they have no value.
+   * of {@code sources} that have no type because they have no value, and the option for a column
+   * that DuckDB does not combine with text.
    */
   public static <T> T explainEmptyColumns(Collection<InputSource> sources, Supplier<T> step) {
     try {
       return step.get();
     } catch (StagewriteException e) {
       String hints =
-          selectSourcesWithEmptyColumns(sources)
-              .map(
-                  source ->
-                      "The columns %s of input '%s' have no value, so they have no type. To give one a type, pass %s."
-                          .formatted(
-                              source.listEmptyColumns(),
-                              source.options.inputName(),
-                              source.options.formatTypeArgument("COLUMN", "TYPE")))
+          sources.stream()
+              .filter(TextSource.class::isInstance)
+              .flatMap(source -> ((TextSource) source).listHints(e).stream())
               .collect(Collectors.joining(" "));
       if (hints.isEmpty() || e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
       }
       throw new StagewriteException(e.getCode(), e.getMessage() + "\n" + hints, e);
     }
+  }
+
+  private List<String> listHints(StagewriteException failure) {
+    List<String> hints = new ArrayList<>();
+    if (!listEmptyColumns().isEmpty()) {
+      hints.add(
+          "The columns %s of input '%s' have no value, so they have no type. To give one a type, pass %s."
+              .formatted(
+                  listEmptyColumns(),
+                  options.inputName(),
+                  options.formatTypeArgument("COLUMN", "TYPE")));
+    }
+    if (TEXT_MISMATCH_PATTERN.matcher(String.valueOf(failure.getMessage())).find()) {
+      hints.add(
+          "To read a column of input '%s' as text, pass %s."
+              .formatted(options.inputName(), options.formatTypeArgument("COLUMN", "VARCHAR")));
+    }
+    return hints;
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.BoundType;
+import dev.stagewrite.sql.rewrite.Let;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.SqlExpression;
@@ -92,7 +93,9 @@ public final class JsonNumberGuard {
       }
     }
     for (Call call : context.findNodes(Call.class)) {
-      findGuardedLookup(call).ifPresent(lookups::remove);
+      if (call.isCall("invoke") && hasMarker(call.getOperand(0))) {
+        call.listOperands().forEach(lookups::remove);
+      }
       if (!call.arguments().isEmpty()
           && call.getOperand(0) instanceof Call document
           && document.isCall("replace")
@@ -201,8 +204,8 @@ public final class JsonNumberGuard {
       return editor.createLet(body, document, path, editor.createExpression(call, document, path));
     }
     return editor.createLet(
-        "invoke(lambda stagewrite_result: %s, %s)"
-            .formatted(body.replace("$3", "stagewrite_result"), call),
+        "invoke(lambda %s: %s, %s)"
+            .formatted(Let.formatName(3), body.replace("$3", Let.formatName(3)), call),
         document,
         path);
   }

@@ -22,6 +22,7 @@ import dev.stagewrite.sql.guard.CorrelatedValueGuard;
 import dev.stagewrite.sql.guard.FunctionGuards;
 import dev.stagewrite.sql.guard.GroupingGuards;
 import dev.stagewrite.sql.guard.JsonKeyGuard;
+import dev.stagewrite.sql.guard.JsonNumberGuard;
 import dev.stagewrite.sql.guard.LongInLists;
 import dev.stagewrite.sql.guard.MapLiterals;
 import dev.stagewrite.sql.guard.NanosecondCastGuard;
@@ -97,6 +98,7 @@ public final class RewritePipeline {
           new RewriteRule("nanosecond_instants", NanosecondCastGuard::rewriteQuery),
           new RewriteRule("subquery_casts", SubqueryCastGuard::rewriteQuery),
           new RewriteRule("json_keys", JsonKeyGuard::rewriteQuery),
+          new RewriteRule("json_numbers", JsonNumberGuard::rewriteQuery),
           new RewriteRule("interval_extremes", TypedGuards::rewriteIntervalExtremes),
           new RewriteRule("utc_offsets", TypedGuards::rewriteUtcOffsets),
           new RewriteRule("decimal_exponents", TypedGuards::rewriteDecimalCasts),
