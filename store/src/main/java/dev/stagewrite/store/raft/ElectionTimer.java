@@ -6,6 +6,16 @@ import java.util.concurrent.TimeUnit;
 final class ElectionTimer {
   private long resetAtNanos = System.nanoTime();
   private int suspensionCount;
+  private volatile long voteSyncMillis;
+
+  void recordVoteSync(long durationNanos) {
+    voteSyncMillis = TimeUnit.NANOSECONDS.toMillis(durationNanos);
+  }
+
+  /** Returns how long this replica last took to make a vote durable. */
+  long getVoteSyncMillis() {
+    return voteSyncMillis;
+  }
 
   synchronized void resetTimer() {
     resetAtNanos = System.nanoTime();

@@ -20,6 +20,7 @@ final class LeaderDiskMonitor {
   private final List<Integer> otherMembers;
   private final LeaderBalancer balancer;
   private final AtomicInteger fullPollCount = new AtomicInteger();
+  private final SyncComparison syncs = new SyncComparison();
   private int slowPollCount;
   private volatile boolean areFollowersFull;
 
@@ -34,7 +35,8 @@ final class LeaderDiskMonitor {
   void checkDisk(RaftMember member, Map<Integer, ReplicaStatus> peers) throws IOException {
     areFollowersFull =
         !peers.isEmpty() && peers.values().stream().noneMatch(ReplicaStatus::hasSpace);
-    slowPollCount = Math.max(0, slowPollCount + (member.isSlowestLeader() ? 1 : -1));
+    slowPollCount =
+        Math.max(0, slowPollCount + (syncs.isLeaderSlow(member.getLeaderProgress()) ? 1 : -1));
     if (slowPollCount >= POLL_LIMIT) {
       slowPollCount = 0;
       balancer.recordSlowDisk();

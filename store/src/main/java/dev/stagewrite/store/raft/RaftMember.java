@@ -400,21 +400,23 @@ public final class RaftMember implements AutoCloseable {
   void startElection() throws IOException {
     timer.suspendTimer();
     try {
+      long startNanos = System.nanoTime();
       RatisInternals.startElection(division);
+      timer.recordVoteSync(System.nanoTime() - startNanos);
       timer.resetTimer();
     } finally {
       timer.resumeTimer();
     }
   }
 
-  /**
-   * Returns whether this replica leads and both followers have made entries durable that it has
-   * not.
-   */
-  boolean isSlowestLeader() {
+  SyncComparison.Progress getLeaderProgress() {
     long[] matchIndexes = division.getInfo().getFollowerMatchIndices();
-    return matchIndexes != null
-        && Arrays.stream(matchIndexes).min().orElse(-1) > division.getRaftLog().getFlushIndex();
+    return matchIndexes == null || matchIndexes.length == 0
+        ? SyncComparison.Progress.NONE
+        : new SyncComparison.Progress(
+            division.getRaftLog().getNextIndex() - 1,
+            division.getRaftLog().getFlushIndex(),
+            Arrays.stream(matchIndexes).min().orElseThrow());
   }
 
   /**

@@ -169,9 +169,20 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
   }
 
   private long getTimeoutMillis(RequestVoteRequestProto request) {
-    return request.getPreVote() || request.getCandidateTerm() == rejectedTerm
-        ? SHORT_VOTE_TIMEOUT_MILLIS
+    if (request.getPreVote()) {
+      return SHORT_VOTE_TIMEOUT_MILLIS;
+    }
+    return request.getCandidateTerm() == rejectedTerm
+        ? computeRejectedTimeoutMillis(timer.getVoteSyncMillis())
         : VOTE_TIMEOUT_MILLIS;
+  }
+
+  /**
+   * Between two candidates the third member decides, after it has synced a term and a vote. If its
+   * disk is as slow as this one, a fixed timeout would end every election before that.
+   */
+  static long computeRejectedTimeoutMillis(long voteSyncMillis) {
+    return Math.min(VOTE_TIMEOUT_MILLIS, SHORT_VOTE_TIMEOUT_MILLIS + 3 * voteSyncMillis);
   }
 
   @Override
