@@ -19,6 +19,8 @@ final class RequestPacer {
   /** Pacing ends after this time without a refusal. */
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long REFUSAL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final LongSupplier nanoClock;
   private final Sleeper sleeper;
   private final RandomGenerator random;
@@ -39,6 +41,11 @@ final class RequestPacer {
 
   boolean isActive() {
     return intervalNanos > 0 && nanoClock.getAsLong() - increasedAtNanos < EXPIRY_NANOS;
+  }
+
+  /** Returns whether a further refusal is likely, even if the pacing has ended. */
+  boolean hasRecentRefusal() {
+    return intervalNanos > 0 && nanoClock.getAsLong() - increasedAtNanos < REFUSAL_MEMORY_NANOS;
   }
 
   /** Returns when the calling thread may send its request. Threads return in order of arrival. */

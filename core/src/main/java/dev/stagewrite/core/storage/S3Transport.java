@@ -121,6 +121,10 @@ final class S3Transport implements AutoCloseable {
     return failure instanceof OverloadException overload && overload.isRefusal;
   }
 
+  private static boolean hasLargeBody(S3Call call) {
+    return call.payload != null && call.writtenBytes > MAXIMUM_UNPACED_BYTES;
+  }
+
   /** Such a write renews a lease, or replaces a pointer or a job's state. */
   private static boolean isControlWrite(S3Call call) {
     return call.headers.containsKey("if-match") && !isLargeTransfer(call);
@@ -131,17 +135,16 @@ final class S3Transport implements AutoCloseable {
    */
   private <T> Optional<T> sendPacedAttempt(
       S3Endpoint endpoint, S3Call call, ResponseReader<T> reader, Attempts attempts) {
-    boolean hasLargeBody = call.payload != null && call.writtenBytes > MAXIMUM_UNPACED_BYTES;
     boolean isPaced =
         !isControlWrite(call)
             && (isLargeTransfer(call)
-                || hasLargeBody
+                || hasLargeBody(call)
                 || attempts.lastFailure instanceof OverloadException);
     if (isPaced && endpoint.pacer.isActive()) {
       waitForPermit(endpoint, call);
-      // A refusal then costs no bandwidth.
-      call.expectsContinue = hasLargeBody;
     }
+    // A refusal then costs no bandwidth.
+    call.expectsContinue |= hasLargeBody(call) && endpoint.pacer.hasRecentRefusal();
     long startNanos = System.nanoTime();
     try {
       Optional<T> result =
@@ -246,10 +249,17 @@ final class S3Transport implements AutoCloseable {
     List<Candidate> candidates = new ArrayList<>(endpoints.size());
     for (S3Endpoint endpoint : endpoints) {
       Role role = hasPlacement ? endpoint.getPlacement().getRole(keyHash) : Role.REPLICA;
+      long latencyNanos = endpoint.getLatencyNanos();
+      // A faster follower would send the same body over the slow leader's link once more.
+      boolean ignoresSlowness =
+          role == Role.LEADER
+              && !mayTransferBody
+              && hasLargeBody(call)
+              && latencyNanos < EndpointSelector.FAILURE_LATENCY_NANOS;
       candidates.add(
           new Candidate(
               role == Role.LEADER && mayTransferBody ? Role.REPLICA : role,
-              endpoint.getLatencyNanos(),
+              ignoresSlowness ? 0 : latencyNanos,
               endpoint.activeRequestCount.get()
                   + (endpoint.isRepairing() && isReplicatedUpload(call)
                       ? REPAIRING_REQUEST_COUNT

@@ -19,6 +19,17 @@ class RequestPacerTest {
   }
 
   @Test
+  void remembersRefusalBeyondPacing() {
+    assertThat(pacer.hasRecentRefusal()).isFalse();
+    pacer.recordRefusal(0);
+    nowNanos = Duration.ofSeconds(10).toNanos();
+    assertThat(pacer.isActive()).isFalse();
+    assertThat(pacer.hasRecentRefusal()).isTrue();
+    nowNanos = Duration.ofSeconds(30).toNanos();
+    assertThat(pacer.hasRecentRefusal()).isFalse();
+  }
+
+  @Test
   void concurrentRefusalsIncreaseIntervalOnce() throws InterruptedException {
     nowNanos = 1;
     assertThat(pacer.recordRefusal(0)).isTrue();

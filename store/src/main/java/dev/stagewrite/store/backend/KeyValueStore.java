@@ -119,8 +119,11 @@ public interface KeyValueStore extends AutoCloseable {
   /** Reads a key's current entry. */
   Future<Optional<Entry>> getEntry(String key);
 
-  /** Throws a refusal for overload if a small write of {@code key} would wait for too long. */
-  void requireWriteCapacity(String key);
+  /**
+   * Throws a refusal for overload if a small write of {@code key} would wait for over {@code
+   * limitMillis}.
+   */
+  void requireWriteCapacity(String key, long limitMillis);
 
   /** Starts writing a value of exactly {@code sizeBytes}. */
   ValueWriter startWrite(String key, long sizeBytes, WriteHints hints);

@@ -37,9 +37,6 @@ final class GroupClient {
   /** Ratis refuses an entry above 4 MiB, so one mutation must stay well below the remainder. */
   private static final int MUTATION_BYTE_LIMIT = 2 << 20;
 
-  /** Keeps the group busy, and ends a write before its client would repeat it. */
-  private static final long MAXIMUM_BACKLOG_MILLIS = 1500;
-
   private static final int FIELD_OVERHEAD_BYTES = 192;
   private static final long PROBE_INTERVAL_MILLIS = 1000;
   private static final long PROBE_RETRY_MILLIS = 50;
@@ -169,13 +166,13 @@ final class GroupClient {
         .map(values -> values.stream().map(value -> value.decodeEntry().orElseThrow()).toList());
   }
 
-  /** Throws if the writes that are waiting already fill the time that a new one may wait. */
-  void requireWriteCapacity() {
+  /** Throws if the writes that are waiting need over {@code limitMillis}. */
+  void requireWriteCapacity(long limitMillis) {
     long backlogMillis = writes.estimateBacklogMillis();
-    if (backlogMillis > MAXIMUM_BACKLOG_MILLIS) {
+    if (backlogMillis > limitMillis) {
       throw Failures.createOverloaded(
           "the writes that wait for group %d need %d ms; the limit is %d ms"
-              .formatted(groupIndex, backlogMillis, MAXIMUM_BACKLOG_MILLIS));
+              .formatted(groupIndex, backlogMillis, limitMillis));
     }
   }
 

@@ -252,8 +252,8 @@ public final class ReplicatedStore implements KeyValueStore {
   }
 
   @Override
-  public void requireWriteCapacity(String key) {
-    getGroupClient(key).requireWriteCapacity();
+  public void requireWriteCapacity(String key, long limitMillis) {
+    getGroupClient(key).requireWriteCapacity(limitMillis);
   }
 
   @Override

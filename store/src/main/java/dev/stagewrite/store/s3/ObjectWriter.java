@@ -19,6 +19,12 @@ import java.util.stream.Stream;
 
 /** PutObject, DeleteObject and DeleteObjects. */
 final class ObjectWriter {
+  /** Keeps the group busy, and ends a write before its client would repeat it. */
+  static final long ADMISSION_BACKLOG_MILLIS = 1500;
+
+  /** Higher, because a refusal at this point wastes the transfer of the body. */
+  private static final long COMMIT_BACKLOG_MILLIS = 3000;
+
   private static final String METADATA_PREFIX = "x-amz-meta-";
   private static final Set<String> STORED_HEADERS =
       Set.of(
@@ -71,7 +77,7 @@ final class ObjectWriter {
         // In a burst, all requests are admitted before the first body has arrived.
         .map(
             verified -> {
-              requireCapacity(request, storeKey);
+              requireCapacity(request, storeKey, COMMIT_BACKLOG_MILLIS);
               return verified;
             })
         .onFailure(unused -> writer.discardValue())
@@ -96,10 +102,10 @@ final class ObjectWriter {
   }
 
   /** Refuses a value that would pass through a congested log. Control writes do not wait there. */
-  void requireCapacity(S3Request request, String storeKey) {
+  void requireCapacity(S3Request request, String storeKey, long limitMillis) {
     if (RequestBody.readSize(request) <= BodyId.INLINE_LIMIT_BYTES
         && !ClientLimits.isControlWrite(request.getHttp())) {
-      store.requireWriteCapacity(storeKey);
+      store.requireWriteCapacity(storeKey, limitMillis);
     }
   }
 

@@ -106,7 +106,8 @@ final class S3Handler implements Handler<HttpServerRequest> {
       ReaderPolicy.checkAccess(operation, request.getKey());
     }
     if (operation == S3Operation.PUT_OBJECT) {
-      writer.requireCapacity(request, request.getObjectKey());
+      writer.requireCapacity(
+          request, request.getObjectKey(), ObjectWriter.ADMISSION_BACKLOG_MILLIS);
     }
     RequestLimiter limiter = limits.selectLimiter(request, operation);
     Supplier<Future<Long>> work =

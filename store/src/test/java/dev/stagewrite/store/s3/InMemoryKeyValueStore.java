@@ -68,7 +68,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
-  public void requireWriteCapacity(String key) {
+  public void requireWriteCapacity(String key, long limitMillis) {
     if (isCongested) {
       throw Failures.createOverloaded("the log is congested");
     }
