@@ -378,3 +378,6 @@ SELECT cast_to_type(201 / 200, NULL::DECIMAL(9, 2))
 
 SELECT round(id / 2) FROM t amount WHERE EXISTS (FROM t u WHERE amount.id = u.id + 3)
 -- 2.0
+
+SELECT COLUMNS(p.*)::DECIMAL(4, 2) FROM (SELECT {'a': '1.2345e1', 'b': '1.25'} AS p)
+-- 12.35|1.25

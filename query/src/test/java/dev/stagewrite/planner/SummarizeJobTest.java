@@ -21,7 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SummarizeJobTest extends GuardedQueryTestBase {
   @ParameterizedTest
   @ValueSource(
-      strings = {"SUMMARIZE t;", "SELECT min, count FROM (SUMMARIZE SELECT to_days(id) FROM t)"})
+      strings = {
+        "SUMMARIZE t;",
+        "SELECT min, count FROM (SUMMARIZE SELECT to_days(id) FROM t)",
+        "WITH a AS (FROM t), b AS (FROM (SUMMARIZE a)) FROM b"
+      })
   void jobReturnsTheRowsOfOneEngine(String sql, @TempDir Path scratchRoot) {
     Table table =
         publishRows(

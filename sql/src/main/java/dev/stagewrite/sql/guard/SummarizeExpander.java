@@ -1,7 +1,5 @@
 package dev.stagewrite.sql.guard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
@@ -9,6 +7,7 @@ import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.Query;
+import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.SqlParser;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import dev.stagewrite.sql.syntax.TableSource.DerivedTable;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -36,23 +36,46 @@ public final class SummarizeExpander {
       Engine engine, String sql, Supplier<Map<String, List<Column>>> inputs) {
     AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
     return new QueryEditor(context)
-        .rewriteMatches(
+        .rewriteNodes(
             Show.class,
-            show -> show.kind() == Show.Kind.SUMMARY && show.query() != null,
-            show -> {
+            (original, show) -> {
+              Query query = show.query();
+              if (show.kind() != Show.Kind.SUMMARY || query == null) {
+                return show;
+              }
               // The printed tree no longer shows what the parser misread.
               ParserRefusals.checkText(context);
-              return expandSummary(engine, requireNonNull(show.query()), inputs.get());
+              return expandSummary(
+                  engine, query, addVisibleCtes(context, original, query), inputs.get());
             })
         .getSql();
   }
 
+  /** Returns {@code query} inside the WITH clauses that the instance {@code show} can read. */
+  @SuppressWarnings("ReferenceEquality")
+  private static Query addVisibleCtes(AnalysisContext context, Show show, Query query) {
+    Predicate<SqlNode> hasShow = node -> node.hasNode(Show.class, other -> other == show);
+    Query result = query;
+    for (Query scope : context.findNodes(Query.class)) {
+      if (!scope.ctes().isEmpty() && hasShow.test(scope)) {
+        result =
+            new QueryEditor(context)
+                .createQuery("FROM \"$1\"", result)
+                .withCtes(scope.ctes().stream().takeWhile(hasShow.negate()).toList());
+      }
+    }
+    return result;
+  }
+
   private static DerivedTable expandSummary(
-      Engine engine, Query query, Map<String, List<Column>> inputs) {
+      Engine engine, Query query, Query closedQuery, Map<String, List<Column>> inputs) {
     String source = SelectStatement.parse(engine, SyntaxPrinter.formatQuery(engine, query)).sql();
     List<Column> columns =
         AnalysisContext.useEmptyTables(
-            engine, source, inputs, context -> engine.describeQuery(Sql.formatSubquery(source)));
+            engine,
+            SelectStatement.parse(engine, SyntaxPrinter.formatQuery(engine, closedQuery)).sql(),
+            inputs,
+            context -> engine.describeQuery(Sql.formatSubquery(context.getSql())));
     return new DerivedTable(
         SqlParser.parseQuery(
             engine, "SELECT %s FROM (%s)".formatted(formatItems(columns), source)));
