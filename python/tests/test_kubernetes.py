@@ -73,6 +73,24 @@ def test_upgrade_keeps_generated_secrets(server):
     assert worker["spec"]["terminationGracePeriodSeconds"] == 115
 
 
+def test_upgrade_restarts_store_pods_only_if_all_are_ready(server):
+    def upgrade_store(ready_count):
+        status = json.dumps({"status": {"replicas": 3, "readyReplicas": ready_count}})
+        server.run_program(
+            "kubectl",
+            *["patch", "-n", "degraded", "statefulset/lake-store", "--type=merge"],
+            *["--subresource=status", f"--patch={status}"],
+        )
+        install_chart(server, "degraded", "store.enabled=true,image.tag=next")
+        store = server.get_object("degraded", "statefulset/lake-store")
+        return store["spec"]["updateStrategy"]["type"]
+
+    install_chart(server, "degraded", "store.enabled=true")
+
+    assert upgrade_store(2) == "OnDelete"
+    assert upgrade_store(3) == "RollingUpdate"
+
+
 @pytest.mark.parametrize(
     ("namespace", "values"),
     [

@@ -137,3 +137,10 @@ spec:
         periodSeconds: 10
         failureThreshold: 30
 {{- end }}
+
+{{/* Not empty if the installed store has several nodes, of which one is not ready. */}}
+{{- define "stagewrite.isStoreDegraded" -}}
+{{- $store := lookup "apps/v1" "StatefulSet" .Release.Namespace (print .Release.Name "-store") }}
+{{- $replicaCount := int (dig "spec" "replicas" 0 $store) }}
+{{- if and (gt $replicaCount 1) (lt (int (dig "status" "readyReplicas" 0 $store)) $replicaCount) }}true{{ end }}
+{{- end }}

@@ -9,6 +9,12 @@ metadata: {{- include "stagewrite.metadata" $role | nindent 2 }}
 spec:
   replicas: {{ .Values.store.replicas }}
   podManagementPolicy: Parallel
+  {{- if include "stagewrite.isStoreDegraded" . }}
+  # With this policy a rolling update restarts the last pod although another is down, which ends their groups' majority.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
+  {{- else }}
+  updateStrategy: {type: RollingUpdate, rollingUpdate: {partition: 0}}
+  {{- end }}
   serviceName: {{ .Release.Name }}-store
   selector:
     matchLabels: {{- include "stagewrite.selector" $role | nindent 6 }}
