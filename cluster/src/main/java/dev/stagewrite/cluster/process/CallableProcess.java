@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -48,6 +49,9 @@ public final class CallableProcess implements AutoCloseable {
    */
   private static final int CHUNK_WINDOW_SIZE = 2;
 
+  /** Of the memory limit. The rest covers what evicted calls allocate until they have stopped. */
+  private static final double EVICTION_FRACTION = 0.6;
+
   private static final long MINIMUM_MEMORY_BYTES = 256_000_000;
   private static final long REQUIRED_SCRATCH_BYTES = 256 << 20;
 
@@ -69,7 +73,7 @@ public final class CallableProcess implements AutoCloseable {
     }
   }
 
-  /** The process ended during a call. The message completes "The process ...". */
+  /** The process ended during a call, or evicted it. The message completes "The process ...". */
   public static final class ProcessEndedException extends Exception {
     private static final long serialVersionUID = 1;
 
@@ -218,7 +222,10 @@ public final class CallableProcess implements AutoCloseable {
       process.sendMessage(new Message(callId, Kind.CALL, Json.MAPPER.valueToTree(request), null));
       long timeoutMillis =
           chunkConsumer == null ? CANCELLATION_TIMEOUT_MILLIS : STREAM_CANCELLATION_TIMEOUT_MILLIS;
-      Message response = awaitResponse(callId, queue, isCancelled, timeoutMillis);
+      Message response =
+          chunkConsumer == null
+              ? awaitResponse(callId, queue, isCancelled, timeoutMillis)
+              : awaitFirstChunk(callId, queue, isCancelled);
       while (response.kind() == Kind.CHUNK) {
         requireNonNull(chunkConsumer).accept(requireNonNull(response.value()).binaryValue());
         process.sendMessage(
@@ -236,6 +243,32 @@ public final class CallableProcess implements AutoCloseable {
     } finally {
       responses.remove(callId);
     }
+  }
+
+  /**
+   * Evicts the call if memory runs short beside other calls. It can still be repeated elsewhere,
+   * whereas killing the process would fail every stream that has begun.
+   */
+  private Message awaitFirstChunk(
+      long callId, BlockingQueue<Message> queue, BooleanSupplier isCancelled)
+      throws ProcessEndedException, InterruptedException {
+    AtomicBoolean isEvicted = new AtomicBoolean();
+    BooleanSupplier shouldStop =
+        () -> {
+          if (responses.size() > 1
+              && process.readResidentBytes() > EVICTION_FRACTION * limits.memoryBytes()) {
+            isEvicted.set(true);
+          }
+          return isEvicted.get() || isCancelled.getAsBoolean();
+        };
+    Message response;
+    do {
+      response = awaitResponse(callId, queue, shouldStop, STREAM_CANCELLATION_TIMEOUT_MILLIS);
+    } while (isEvicted.get() && response.kind() == Kind.CHUNK);
+    if (isEvicted.get()) {
+      throw new ProcessEndedException(new Exit("has too little memory for another query", false));
+    }
+    return response;
   }
 
   private Message awaitResponse(

@@ -60,7 +60,10 @@ public final class ChildProcess implements AutoCloseable {
       Consumer<T> messageListener,
       Consumer<String> exitListener) {
     scratch = new ScratchDirectory(scratchRoot);
-    List<String> command = new ArrayList<>();
+    // A signal to the process group must not end the attempts that the parent is draining. The JVM
+    // keeps an inherited disposition, whereas a shutdown that a hook blocks breaks class loading.
+    List<String> command =
+        new ArrayList<>(List.of("bash", "-c", "trap '' HUP INT TERM; exec \"$@\"", "stagewrite"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(CompilerOptions.EARLY_COMPILATION);
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()

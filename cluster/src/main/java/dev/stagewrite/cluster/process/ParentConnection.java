@@ -13,7 +13,6 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +45,7 @@ public final class ParentConnection {
 
   /** Passes each message to {@code listener}, and halts this process when the parent has exited. */
   public static <T> void receiveMessages(Class<T> messageType, Consumer<T> listener) {
-    // A signal to the process group must not end the attempts that the parent is draining.
-    Runtime.getRuntime().addShutdownHook(new Thread(new Semaphore(0)::acquireUninterruptibly));
+
     try {
       // When memory runs out, Linux then kills this process and not its parent.
       Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
