@@ -17,6 +17,9 @@ final class Delivery {
    */
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
 
+  /** A computation that writes nothing for so long is not expected to succeed any more. */
+  private static final long COMPUTATION_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
+
   final Assignment assignment;
   final WorkerSession worker;
   final long assignedAtNanos;
@@ -52,6 +55,9 @@ final class Delivery {
   /** The bytes that it has written so far. */
   long outputSizeBytes;
 
+  /** When its fetch ended, or {@link #outputSizeBytes} last changed. */
+  private long progressAtNanos;
+
   /** Null while the stage of a predecessor's delivery is not open. */
   @Nullable JobSchedule job;
 
@@ -78,13 +84,23 @@ final class Delivery {
             other ->
                 other.hasStarted
                     && other.startedAtNanos - startedAtNanos < 0
-                    && !other.hasFetchTimedOut(nowNanos));
+                    && !other.hasTimedOut(nowNanos));
   }
 
-  private boolean hasFetchTimedOut(long nowNanos) {
+  /** Records that the worker has reported it in a slot, with {@code sizeBytes} of output. */
+  void updateOutputSize(long sizeBytes, long nowNanos) {
+    if (!hasReportedSlot || sizeBytes != outputSizeBytes) {
+      progressAtNanos = nowNanos;
+    }
+    outputSizeBytes = sizeBytes;
+    hasReportedSlot = true;
+  }
+
+  private boolean hasTimedOut(long nowNanos) {
     return worker.isComputing(this)
-        && !hasReportedSlot
-        && nowNanos - startedAtNanos > FETCH_TIMEOUT_NANOS;
+        && (hasReportedSlot
+            ? nowNanos - progressAtNanos > COMPUTATION_TIMEOUT_NANOS
+            : nowNanos - startedAtNanos > FETCH_TIMEOUT_NANOS);
   }
 
   /** Returns whether its batch is suspected of crashing workers. */

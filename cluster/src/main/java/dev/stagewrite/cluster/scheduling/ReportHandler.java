@@ -88,8 +88,7 @@ final class ReportHandler {
     for (WorkerMessage.OutputSize outputSize : outputSizes) {
       Delivery delivery = worker.deliveries.get(outputSize.assignmentId());
       if (delivery != null) {
-        delivery.outputSizeBytes = outputSize.sizeBytes();
-        delivery.hasReportedSlot = true;
+        delivery.updateOutputSize(outputSize.sizeBytes(), nowNanos);
         slotHolders.add(delivery);
       }
     }

@@ -212,7 +212,7 @@ class SchedulerTest extends SchedulerFixture {
       holder.connection.receiveMessage(
           new WorkerMessage(EPOCH, null, List.of(), List.of(), List.of(), sizes, false));
     }
-    for (int step = 0; step < 1000 && jobFailures.isEmpty(); step++) {
+    for (int step = 0; step < 4000 && jobFailures.isEmpty(); step++) {
       others.stream()
           .filter(worker -> !worker.held.isEmpty())
           .forEach(worker -> worker.failOldest(ErrorCode.FAILURE));
@@ -255,15 +255,16 @@ class SchedulerTest extends SchedulerFixture {
         .isInstanceOf(AssertionError.class);
   }
 
-  /**
-   * Expected to fail: a long batch beside workers with nearly full disks causes the same events.
-   */
   @Test
-  void knownIssueFailingBatchRunsOnBesideHungComputation() {
+  void failingBatchStopsItsJobBesideHungComputation() {
     failDuplicatesOfEndlessAttempt(2, /* holdsSlot= */ true);
 
-    assertThatThrownBy(() -> assertThat(jobFailures).isNotEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(jobFailures)
+        .first()
+        .extracting(Failure::message)
+        .asString()
+        .contains("4 failures of batch 0");
+    assertThat(clock.get()).isBetween(3_600_000_000_000L, 3_640_000_000_000L);
   }
 
   @Test
