@@ -77,7 +77,8 @@ class ParserFuzzTest {
                     null,
                     "reason",
                     null,
-                    false)),
+                    false,
+                    null)),
             UTF_8);
     assertThat(
             Fuzzer.fuzzText(

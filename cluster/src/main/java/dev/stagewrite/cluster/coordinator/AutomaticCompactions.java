@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 public final class AutomaticCompactions {
   public static final String JOB_ID_PREFIX = "stagewrite-maintenance-";
 
+  /** No named user can have this name. */
+  public static final String USER_NAME = "(maintenance)";
+
   private AutomaticCompactions() {}
 
   public static boolean isAutomatic(String jobId) {

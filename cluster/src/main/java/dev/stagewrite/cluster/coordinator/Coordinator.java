@@ -80,6 +80,7 @@ public final class Coordinator
   private volatile @Nullable JobManager manager;
   private volatile long epoch = CoordinatorMessage.STANDBY_EPOCH;
   private volatile boolean isClosed;
+  private volatile Predicate<UserRights> isGranted = rights -> true;
 
   /** What a coordinator can do for clients. */
   public enum Role {
@@ -144,6 +145,11 @@ public final class Coordinator
                 rights ->
                     new UserSession(this, environment.withRights(rights.orElse(null)), backend));
     this.lease = new LeaderLease(settings, environment.generateUuid(), tasks, new TermListener());
+  }
+
+  /** Stops each job of a named user once {@code isGranted} refuses the rights in its plan. */
+  public void setRightsCheck(Predicate<UserRights> isGranted) {
+    this.isGranted = isGranted;
   }
 
   /** Starts competing for the lease. */
@@ -381,7 +387,14 @@ public final class Coordinator
       counters.incrementCount(EventCounters.Event.TAKEOVERS);
       JobManager started =
           new JobManager(
-              environment, tasks, backend, termEpoch, counters, () -> lease.renewLease());
+              environment,
+              tasks,
+              backend,
+              termEpoch,
+              counters,
+              () -> lease.renewLease(),
+              rights ->
+                  rights.name().equals(AutomaticCompactions.USER_NAME) || isGranted.test(rights));
       started.recoverJobs(registry);
       switchTerm(termEpoch, started);
     }

@@ -15,6 +15,7 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.StateReconciler;
+import dev.stagewrite.core.storage.UserRights;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param planId the plan that those submissions were running; null if it is not recorded
  * @param stalledTermCount the consecutive coordinators that stopped soon after they continued the
  *     job, with no new record
+ * @param user the named user who submitted the job; null for an administrator
  */
 record JobEntry(
     JobKey key,
@@ -49,7 +51,9 @@ record JobEntry(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> submissionIds,
     @Nullable String planId,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        int stalledTermCount) {
+        int stalledTermCount,
+    @Nullable String user) {
+
   JobEntry {
     // A lease of release 0.3.0 can have a negative count.
     unfinishedRecoveryCount = Math.max(0, unfinishedRecoveryCount);
@@ -70,7 +74,8 @@ record JobEntry(
         0,
         List.of(),
         null,
-        0);
+        0,
+        UserRights.findName(submission.rights()));
   }
 
   static void upgradeVersion1(ObjectNode entry) {
@@ -129,7 +134,8 @@ record JobEntry(
         unfinishedRecoveryCount,
         submissionIds,
         planId,
-        stalledTermCount);
+        stalledTermCount,
+        user);
   }
 
   /** Returns false if {@code stored} is the state of another job with this id, as after a drop. */

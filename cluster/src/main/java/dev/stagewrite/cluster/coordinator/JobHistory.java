@@ -13,17 +13,23 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.StagedTotals;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +45,7 @@ final class JobHistory {
   private final Environment environment;
   private final TaskRunner tasks;
   private final EventCounters counters;
+  private final BooleanSupplier confirmTerm;
   private final Map<JobKey, FutureTask<JobProfile>> pendingWrites = new ConcurrentHashMap<>();
 
   /** Oldest first. The status of a predecessor's job is empty until its profile has been read. */
@@ -46,7 +53,13 @@ final class JobHistory {
 
   private final Map<String, Long> lastCommitMillisByTable = new LinkedHashMap<>();
 
-  JobHistory(Environment environment, TaskRunner tasks, EventCounters counters) {
+  /** {@code confirmTerm} renews the lease, and returns whether this term continues. */
+  JobHistory(
+      Environment environment,
+      TaskRunner tasks,
+      EventCounters counters,
+      BooleanSupplier confirmTerm) {
+    this.confirmTerm = confirmTerm;
     this.environment = environment;
     this.tasks = tasks;
     this.counters = counters;
@@ -124,14 +137,48 @@ final class JobHistory {
     try {
       // A job whose table was dropped must leave nothing.
       if (new JobStateMachine(table, key.jobId()).findState().isPresent()) {
-        table.writeFile(
-            table.getLayout().getProfile(key.jobId()), JobProfile.FORMAT.encodeRecord(profile));
+        storeProfile(table, profile);
       }
     } catch (StagewriteException e) {
       LOGGER.warn(
           "{} profile was not stored: {}", key.formatLogFields(), Failure.of(e).toSingleLine());
     }
     return profile;
+  }
+
+  private void storeProfile(Table table, JobProfile profile) {
+    Location location = table.getLayout().getProfile(profile.key().jobId());
+    Payload payload = Payload.of(JobProfile.FORMAT.encodeRecord(profile));
+    WriteCondition condition = WriteCondition.IF_ABSENT;
+    while (table.getStore().putObject(location, payload, condition).isEmpty()) {
+      StoredObject stored = table.getStore().getObject(location).orElse(null);
+      if (stored == null || !shouldReplace(stored, location, profile)) {
+        return;
+      }
+      condition = WriteCondition.ifUnchanged(stored.etag());
+    }
+  }
+
+  /**
+   * The profile of the run that committed the job is final. Any other is replaced only by that run,
+   * or by the lease's holder: a former holder does not know what ran after it.
+   */
+  private boolean shouldReplace(StoredObject stored, Location location, JobProfile profile) {
+    try {
+      JobProfile previous = JobProfile.FORMAT.decodeRecord(stored.content(), location);
+      if (isComplete(previous) && Objects.equals(previous.result(), profile.result())) {
+        return false;
+      }
+    } catch (StagewriteException e) {
+      LOGGER.debug("Replacing the unreadable profile {}", location, e);
+    }
+    return isComplete(profile) || confirmTerm.getAsBoolean();
+  }
+
+  private static boolean isComplete(JobProfile profile) {
+    return profile.result() != null
+        && profile.stages().stream()
+            .allMatch(stage -> stage.status() == StageProgress.Status.FINISHED);
   }
 
   /** Returns the profile of a job that has stopped. */

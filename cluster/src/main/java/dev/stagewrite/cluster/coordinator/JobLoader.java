@@ -71,6 +71,9 @@ final class JobLoader {
     Optional<String> reason =
         job.getEntry().findExceededLimit(context.environment().clock().millis(), 0);
     reason
+        .filter(
+            text ->
+                context.saveRegistry().getAsBoolean() && job.getState() == LifecycleState.OPENING)
         .flatMap(text -> context.abortUnopenedJob(job.getEntry(), text))
         .ifPresent(job::endWithFailure);
     // The planner reports a commit, and refuses a submission whose options differ from the job's.
@@ -99,7 +102,11 @@ final class JobLoader {
         .findState()
         .map(JobStateMachine.Observation::state)
         .filter(isOwnState)
-        .map(stored -> reason.map(stateMachine::abortJob).orElse(stored))
+        .map(
+            stored ->
+                reason
+                    .map(text -> context.abortOwnJob(stateMachine, text, isOwnState))
+                    .orElse(stored))
         .filter(stored -> stored.status() == JobState.Status.ABORTED)
         .ifPresent(aborted -> job.endJob(job.getProgress().withOutcome(aborted)));
   }

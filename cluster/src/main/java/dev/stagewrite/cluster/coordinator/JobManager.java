@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,6 +77,18 @@ final class JobManager implements JobService {
       long epoch,
       EventCounters counters,
       BooleanSupplier saveRegistry) {
+    this(environment, tasks, backend, epoch, counters, saveRegistry, rights -> true);
+  }
+
+  /** As above, for a coordinator with named users. */
+  JobManager(
+      Environment environment,
+      TaskRunner tasks,
+      JobBackend backend,
+      long epoch,
+      EventCounters counters,
+      BooleanSupplier saveRegistry,
+      Predicate<UserRights> isGranted) {
     Scheduler scheduler =
         new Scheduler(
             epoch,
@@ -99,8 +112,10 @@ final class JobManager implements JobService {
             tasks.createExecutor("stagewrite-encoder", ENCODER_THREAD_COUNT),
             tasks.createExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
             new JobCleaner(environment, tasks, counters, () -> isStopped),
-            new JobHistory(environment, tasks, counters),
+            new JobHistory(
+                environment, tasks, counters, () -> saveRegistry.getAsBoolean() && !isStopped),
             saveRegistry,
+            isGranted,
             this);
     this.attachmentChecker = new AttachmentChecker(context, planners);
     tasks.scheduleRepeatedly(Scheduler.TICK_INTERVAL, () -> isStopped, scheduler::runTick);
@@ -208,6 +223,8 @@ final class JobManager implements JobService {
               : null;
       if (replaced == null) {
         checkRunningJobLimit(entry.key());
+      } else if (!replaced.admitSubmission(submission)) {
+        return replaced;
       } else if (shouldAttach(replaced, entry, submission.shouldRestart())) {
         // A job that is being loaded may have been committed before this submission.
         if (replaced.getState() != LifecycleState.LOADING) {
@@ -287,16 +304,17 @@ final class JobManager implements JobService {
   private JobProgress awaitJobOutcome(JobKey key) {
     ManagedJob job = jobs.get(key);
     if (job == null || (job.getState() == LifecycleState.STOPPED && !isStopped)) {
-      return outcomes.readJobOutcome(key);
+      return outcomes.confirmCommit(outcomes.readJobOutcome(key));
     }
-    return awaitOutcome(job)
-        // A refused submission must not hide an earlier job with the same id.
-        .filter(
-            progress ->
-                !progress.hasEnded()
-                    || job.getState() != LifecycleState.REFUSED
-                    || outcomes.findState(key).isEmpty())
-        .orElseGet(() -> outcomes.readJobOutcome(key));
+    return outcomes.confirmCommit(
+        awaitOutcome(job)
+            // A refused submission must not hide an earlier job with the same id.
+            .filter(
+                progress ->
+                    !progress.hasEnded()
+                        || job.getState() != LifecycleState.REFUSED
+                        || outcomes.findState(key).isEmpty())
+            .orElseGet(() -> outcomes.readJobOutcome(key)));
   }
 
   /** Returns empty if {@code job} has ended, and the store no longer has it. */

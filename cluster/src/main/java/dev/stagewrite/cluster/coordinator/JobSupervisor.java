@@ -7,6 +7,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.UserRights;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,7 @@ final class JobSupervisor implements StageTracker.Owner {
                 > CRASH_WINDOW.toNanos())) {
       job.endCrashWindow();
     }
-    if (abortIfOverLimit(current)) {
+    if (abortIfOverLimit(current) || stopIfRightsRevoked(current)) {
       return;
     }
     // The committer reports its own commit, but does not notice an abort while a check runs.
@@ -88,11 +89,39 @@ final class JobSupervisor implements StageTracker.Owner {
     Optional<String> reason =
         job.getEntry()
             .findExceededLimit(context.environment().clock().millis(), current.sumOutputBytes());
-    reason.ifPresent(
-        text ->
-            job.endJob(
-                job.getProgress().withOutcome(current.job.getStateMachine().abortJob(text))));
-    return reason.isPresent();
+    if (reason.isEmpty()) {
+      return false;
+    }
+    JobState state =
+        context.abortOwnJob(
+            current.job.getStateMachine(),
+            reason.get(),
+            stored ->
+                isUsing(current)
+                    && job.getEntry().hasOptionsOf(stored)
+                    && current.job.getPlanId().equals(stored.planId()));
+    if (state.hasEnded() && job.getEntry().hasOptionsOf(state)) {
+      job.endJob(job.getProgress().withOutcome(state));
+    } else {
+      followStoredState(current);
+    }
+    return true;
+  }
+
+  /** The job stays open, so that an error in the users file loses no staged batch. */
+  private boolean stopIfRightsRevoked(StageTracker current) {
+    UserRights rights = current.job.getPlan().rights();
+    // An administrator can resume the job of any user.
+    if (job.getEntry().user() == null || rights == null || context.isGranted().test(rights)) {
+      return false;
+    }
+    failJob(
+        current,
+        new Failure(
+            ErrorCode.INVALID_INPUT,
+            "Job '%s' stopped, because user '%s' no longer has the rights with which it was planned. Restore them and repeat the command, or repeat it with --restart"
+                .formatted(key.jobId(), rights.name())));
+    return true;
   }
 
   private static Optional<JobState> findStoredState(StageTracker current) {
@@ -175,7 +204,7 @@ final class JobSupervisor implements StageTracker.Owner {
             () -> !isUsing(current));
     Runnable commit =
         () -> {
-          if (abortIfOverLimit(current)) {
+          if (abortIfOverLimit(current) || stopIfRightsRevoked(current)) {
             return;
           }
           if (job.getEntry().shouldCommit()) {

@@ -66,6 +66,10 @@ final class LeaderLease {
   private volatile long requestedTakeoverNanos;
   private @Nullable String lastEtag;
   private long heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
+
+  /** Outlasts a lost or restored record, since workers change only to a higher epoch. */
+  private long maximumEpoch;
+
   private final AtomicLong startedRenewalCount = new AtomicLong();
   private long storedRenewalNumber;
   private long pollCount;
@@ -164,10 +168,7 @@ final class LeaderLease {
             || (isFirstRead && record.holderName().equals(name))
             || record.epoch() == requestedTakeoverEpoch
             || hasHolderFailed(record))) {
-      writeRecord(
-          record == null ? 1 : record.epoch() + 1,
-          id,
-          record == null ? JobRegistry.EMPTY : record.registry());
+      writeRecord(maximumEpoch + 1, id, record == null ? JobRegistry.EMPTY : record.registry());
     } else if (!isHeld() && record != null) {
       listener.observeJobs(record.registry().jobs());
       if (unchangedCount >= OVERDUE_READ_COUNT) {
@@ -287,6 +288,7 @@ final class LeaderLease {
     lastEtag = etag;
     lastResponseNanos = tasks.getNanos();
     lastRecord = record;
+    maximumEpoch = Math.max(maximumEpoch, record == null ? 0 : record.epoch());
     boolean isOwn = record != null && id.equals(record.holderId());
     if (isHeld() && !isOwn) {
       LOGGER.info("coordinator={} is no longer active after epoch={}", name, heldEpoch);

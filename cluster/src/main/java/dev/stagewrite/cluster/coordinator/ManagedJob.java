@@ -8,8 +8,10 @@ import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.scheduling.ScheduleStatus;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.storage.UserRights;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -95,6 +97,23 @@ final class ManagedJob {
 
   @Nullable JobSubmission getSubmission() {
     return submission;
+  }
+
+  /**
+   * Returns whether {@code other} may attach to this active job, or replace it. Returns false while
+   * that depends on a plan that is not loaded, and refuses the submission of another named user.
+   */
+  boolean admitSubmission(JobSubmission other) {
+    StageTracker current = tracker;
+    UserRights rights = other.rights();
+    if (current == null) {
+      return Objects.equals(entry.user(), UserRights.findName(rights));
+    }
+    if (rights != null) {
+      rights.checkJobOwner(
+          key.jobId(), UserRights.findName(current.job.getPlan().rights()), "running");
+    }
+    return true;
   }
 
   void setWarnings(List<String> newWarnings) {

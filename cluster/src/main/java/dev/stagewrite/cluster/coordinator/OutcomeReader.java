@@ -11,6 +11,7 @@ import dev.stagewrite.core.commit.LoadFailureClassifier;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
@@ -92,6 +93,21 @@ record OutcomeReader(Environment environment) {
     }
   }
 
+  /**
+   * Returns {@code progress}, unless it shows a commit to a catalog's table that has been replaced,
+   * or whose snapshots no longer tell whether a rollback undid it. A new submission is refused too.
+   */
+  JobProgress confirmCommit(JobProgress progress) {
+    Table table = Table.at(environment, progress.key().table());
+    CommitResult result = progress.result();
+    if (result != null && table.isInCatalog()) {
+      // It compares the table's UUID.
+      findState(progress.key());
+      new StateReconciler(table, result.jobId()).checkAncestryKnown(table.loadHead(), result);
+    }
+    return progress;
+  }
+
   /** Returns what to report if a job cannot be opened or loaded. */
   Failure classifyLoadFailure(JobEntry entry, Failure failure) {
     return Failure.of(
@@ -128,6 +144,11 @@ record OutcomeReader(Environment environment) {
     if (state == null || state.status() == JobState.Status.OPEN) {
       return Optional.of(known)
           .filter(progress -> state == null ? progress.failure() != null : isJobOpen(progress));
+    }
+    if (state.result() != null
+        && head.filter(TableHead::isInCatalog).isPresent()
+        && !StateReconciler.belongsToTable(state, head)) {
+      return Optional.empty();
     }
     JobProgress progress = state.hasEnded() ? mergeOutcome(known, state) : known;
     CommitResult result = progress.result();

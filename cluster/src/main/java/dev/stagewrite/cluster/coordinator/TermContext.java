@@ -10,7 +10,9 @@ import dev.stagewrite.cluster.scheduling.WorkerStatus;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.QueryJobOpener;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * What the jobs of one coordinator term share.
@@ -25,6 +28,7 @@ import java.util.function.BooleanSupplier;
  * @param encoders the few threads that encode records into manifests
  * @param collectors the bounded pool that checks the files of records
  * @param saveRegistry stores the entries of all jobs, and returns whether the lease is still held
+ * @param isGranted returns whether a named user still has all the given rights
  */
 record TermContext(
     Environment environment,
@@ -37,6 +41,7 @@ record TermContext(
     JobCleaner cleaner,
     JobHistory history,
     BooleanSupplier saveRegistry,
+    Predicate<UserRights> isGranted,
     JobService jobs) {
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -76,6 +81,18 @@ record TermContext(
         }
       }
     }
+  }
+
+  /**
+   * Aborts the stored job for a limit, if {@code isOwnState} accepts its state and the lease is
+   * still held, and returns its state. A successor can stage the job in time without changing that
+   * state.
+   */
+  JobState abortOwnJob(
+      JobStateMachine stateMachine, String reason, Predicate<JobState> isOwnState) {
+    // The renewal comes first, because it can end the term and so stop the job.
+    return stateMachine.abortJob(
+        reason, stored -> saveRegistry.getAsBoolean() && isOwnState.test(stored));
   }
 
   /**

@@ -61,6 +61,7 @@ public final class CoordinatorServer implements AutoCloseable {
       UserDirectory users,
       @Nullable Path trustedCertificates) {
     this.coordinator = coordinator;
+    coordinator.setRightsCheck(users::grantsRights);
     this.server =
         new NodeServer(
             settings,

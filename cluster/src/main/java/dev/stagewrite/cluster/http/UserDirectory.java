@@ -67,6 +67,11 @@ public final class UserDirectory {
     return failure == null;
   }
 
+  /** Returns whether the user of {@code rights} is listed, and has all of them. */
+  boolean grantsRights(UserRights rights) {
+    return usersByTokenHash.values().stream().anyMatch(current -> current.includes(rights));
+  }
+
   Optional<UserRights> findUser(String token) {
     Map<String, UserRights> users = usersByTokenHash;
     return users.isEmpty() || token.isEmpty()

@@ -1,10 +1,13 @@
 package dev.stagewrite.cluster.maintenance;
 
+import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.coordinator.AutomaticCompactions;
 import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.coordinator.JobStatus;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.status.JobInspector;
@@ -19,9 +22,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the unfinished jobs to which the maintenance of {@code table} must yield. */
 record OpenJobs(Coordinator coordinator, Table table) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OpenJobs.class);
+  private static final Set<ErrorCode> PERMANENT_CODES =
+      Set.of(ErrorCode.INVALID_INPUT, ErrorCode.OBJECT_CHANGED, ErrorCode.CORRUPT_DATA);
   private static final Duration PLANNING_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** A minute in all. Expiry is tried again at the next visit. */
@@ -48,7 +56,7 @@ record OpenJobs(Coordinator coordinator, Table table) {
 
   /**
    * Returns a test for the snapshots that an open job reads, or passes over at its commit. Returns
-   * empty while that is unknown, because a job's planning takes long.
+   * empty while that is unknown, because a job's planning takes long or its store does not answer.
    */
   Optional<Predicate<Snapshot>> findPinnedSnapshots() {
     // A job whose planning starts later pins this version or a later one, unless it travels in
@@ -61,11 +69,23 @@ record OpenJobs(Coordinator coordinator, Table table) {
     listStoredIds().forEach(jobId -> keys.add(new JobKey(table.getLocation(), jobId)));
     Set<Long> snapshotIds = new HashSet<>();
     for (JobKey key : keys) {
-      Job job = findOpenJob(key).orElse(null);
-      if (job != null) {
-        snapshotIds.addAll(PinnedSnapshots.listSnapshotIds(job));
-        if (key.table().equals(table.getLocation())) {
-          firstVersion = Math.min(firstVersion, job.getPlan().baseVersion());
+      boolean writesTable = key.table().equals(table.getLocation());
+      try {
+        Job job = findOpenJob(key).orElse(null);
+        if (job != null) {
+          snapshotIds.addAll(PinnedSnapshots.listSnapshotIds(job));
+          if (writesTable) {
+            firstVersion = Math.min(firstVersion, job.getPlan().baseVersion());
+          }
+        }
+      } catch (StagewriteException e) {
+        if (writesTable) {
+          throw e;
+        }
+        LOGGER.warn("{} cannot be loaded: {}", key.formatLogFields(), Failure.of(e).toSingleLine());
+        // A job whose bucket, table or plan is gone can never read its inputs again.
+        if (!PERMANENT_CODES.contains(e.getCode())) {
+          return Optional.empty();
         }
       }
     }

@@ -25,6 +25,8 @@ import dev.stagewrite.plan.StageSummary;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
@@ -51,9 +53,6 @@ public final class TableMaintainer {
    */
   private static final Duration MAXIMUM_COMPACTION_DELAY = Duration.ofDays(7);
 
-  /** No named user can have this name. */
-  private static final String USER_NAME = "(maintenance)";
-
   private final Coordinator coordinator;
   private final UserSession session;
   private final Table table;
@@ -68,7 +67,12 @@ public final class TableMaintainer {
     this.session =
         coordinator.openSession(
             hasUsers
-                ? new UserRights(USER_NAME, List.of(), List.of(location), location, List.of())
+                ? new UserRights(
+                    AutomaticCompactions.USER_NAME,
+                    List.of(),
+                    List.of(location),
+                    location,
+                    List.of())
                 : null);
     this.coordinator = coordinator;
     this.table = table;
@@ -77,21 +81,24 @@ public final class TableMaintainer {
 
   /** Returns false if a step has yielded to another job, so that the table needs another visit. */
   public boolean maintainTable() {
-    TableMetadata metadata =
-        table
-            .findHead()
-            // After any change of its own, a backup would refuse the next copy.
-            .filter(head -> !head.isUnchangedCopy())
-            .map(TableHead::metadata)
-            .orElse(null);
-    if (metadata == null
-        || metadata.currentSnapshot() == null
-        || !metadata.propertyAsBoolean(TableProperties.MAINTENANCE, false)) {
+    TableMetadata metadata = findMaintainedMetadata().orElse(null);
+    if (metadata == null) {
       return true;
     }
     // Cleanup first, so that a table whose compaction fails is still cleaned.
     boolean isCleaned = cleanTable(metadata);
-    return compactTable(metadata) && isCleaned;
+    return findMaintainedMetadata().map(this::compactTable).orElse(true) && isCleaned;
+  }
+
+  private Optional<TableMetadata> findMaintainedMetadata() {
+    return table.findHead().filter(TableMaintainer::isMaintained).map(TableHead::metadata);
+  }
+
+  private static boolean isMaintained(TableHead head) {
+    // After any change of its own, a backup would refuse the next copy.
+    return !head.isUnchangedCopy()
+        && head.metadata().currentSnapshot() != null
+        && head.metadata().propertyAsBoolean(TableProperties.MAINTENANCE, false);
   }
 
   private boolean cleanTable(TableMetadata metadata) {
@@ -106,19 +113,30 @@ public final class TableMaintainer {
   }
 
   private boolean expireVersions(TableMetadata metadata) {
-    Duration age =
-        Duration.ofMillis(
-            metadata.propertyAsLong(MAX_SNAPSHOT_AGE_MS, MAX_SNAPSHOT_AGE_MS_DEFAULT));
-    int retainedCount =
-        metadata.propertyAsInt(MIN_SNAPSHOTS_TO_KEEP, MIN_SNAPSHOTS_TO_KEEP_DEFAULT);
     return openJobs
         .findPinnedSnapshots()
         // A standby knows no job.
         .filter(isPinned -> coordinator.isActive())
         .map(
             isPinned ->
-                new VersionManager(table).expireVersions(age, retainedCount, isPinned, false))
+                new VersionManager(table)
+                    .expireVersions(head -> getRetention(head, metadata.uuid(), isPinned), false))
         .isPresent();
+  }
+
+  /**
+   * Reads the properties of the head that the expiry replaces, since they can change in a visit.
+   */
+  private static VersionManager.Retention getRetention(
+      TableHead head, String tableUuid, Predicate<Snapshot> isPinned) {
+    TableMetadata metadata = head.metadata();
+    return isMaintained(head) && metadata.uuid().equals(tableUuid)
+        ? new VersionManager.Retention(
+            Duration.ofMillis(
+                metadata.propertyAsLong(MAX_SNAPSHOT_AGE_MS, MAX_SNAPSHOT_AGE_MS_DEFAULT)),
+            metadata.propertyAsInt(MIN_SNAPSHOTS_TO_KEEP, MIN_SNAPSHOTS_TO_KEEP_DEFAULT),
+            isPinned)
+        : VersionManager.Retention.KEEP_ALL;
   }
 
   private boolean compactTable(TableMetadata metadata) {
@@ -145,7 +163,9 @@ public final class TableMaintainer {
       if (openJobs.hasWriter()) {
         return false;
       }
-      runJob(request, /* shouldCommit= */ true);
+      if (findMaintainedMetadata().isPresent()) {
+        runJob(request, /* shouldCommit= */ true);
+      }
       return true;
     } finally {
       // It does nothing to a committed job.

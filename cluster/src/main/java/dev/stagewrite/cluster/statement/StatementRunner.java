@@ -13,9 +13,11 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.inspect.InspectionCluster;
@@ -187,6 +189,7 @@ record StatementRunner(
             .map(request -> applyIncremental(submission, request))
             .filter(request -> state.filter(found -> hasOptionsOf(found, request)).isPresent())
             .findFirst();
+    state.ifPresent(found -> found.checkUser(environment.getRights()));
     if (resumed.isPresent() && state.orElseThrow().result() != null) {
       progress.recordEnd(number, table);
       return describeEarlierRun(submission, progress);
@@ -252,7 +255,13 @@ record StatementRunner(
 
   private void abortJob(QueryRequest request, StagewriteException failure) {
     try {
-      jobs.abortJob(new JobKey(request.table(), request.jobId()));
+      // The job of another user with this id is not the one that failed.
+      if (new JobStateMachine(Table.at(environment, request.table()), request.jobId())
+          .findState()
+          .filter(found -> found.state().isForeignTo(environment.getRights()))
+          .isEmpty()) {
+        jobs.abortJob(new JobKey(request.table(), request.jobId()));
+      }
     } catch (StagewriteException e) {
       // A job that was refused during planning is not stored.
       failure.addSuppressed(e);

@@ -29,6 +29,7 @@ class CatalogUserTest {
         ClusterFixture cluster = new ClusterFixture(directory)) {
       cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
       Coordinator coordinator = cluster.startCoordinator();
+      coordinator.setRightsCheck(rights -> true);
       cluster.startWorker(2);
       Location copy = cluster.getWarehouse().resolve("copy");
       Location home = cluster.getWarehouse().resolve("_users");

@@ -135,7 +135,8 @@ class LeaderLeaseTest {
                 0,
                 List.of(),
                 null,
-                0));
+                0,
+                null));
   }
 
   @ParameterizedTest
@@ -194,5 +195,23 @@ class LeaderLeaseTest {
             ClusterRecord.FORMAT.decodeRecord(content.getBytes(UTF_8), "lease").registry().jobs())
         .extracting(JobEntry::unfinishedRecoveryCount)
         .containsExactly(0);
+  }
+
+  @Test
+  void lostRecordDoesNotRepeatAnEpoch() throws IOException {
+    Candidate first = new Candidate("first", 0, 0);
+    Candidate second = new Candidate("second", 0, 0);
+    first.lease.pollLease();
+    second.lease.pollLease();
+
+    Files.delete(directory.resolve("lease"));
+    second.lease.pollLease();
+
+    assertThat(startedTerms).containsExactly("first", "second");
+    assertThat(
+            ClusterRecord.FORMAT
+                .decodeRecord(Files.readAllBytes(directory.resolve("lease")), "lease")
+                .epoch())
+        .isEqualTo(2);
   }
 }

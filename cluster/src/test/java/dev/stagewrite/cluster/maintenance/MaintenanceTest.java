@@ -13,19 +13,25 @@ import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.TableCopier;
+import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MaintenanceTest {
   private static final Map<String, String> ENABLED = Map.of("stagewrite.maintenance", "true");
@@ -237,5 +243,32 @@ class MaintenanceTest {
     appendFiles(3, 4, ENABLED);
     maintainTable();
     assertThat(listVersions()).containsExactly(1L, 2L, 3L, 4L, 5L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stagewrite.maintenance, false", "history.expire.min-snapshots-to-keep, 10"})
+  void expiryUsesPropertiesThatChangeDuringTheVisit(String key, String value) {
+    appendFiles(0, 2, EXPIRING);
+    ClusterFixture.waitUntil(
+        () ->
+            new VersionManager(table)
+                .expireVersions(Duration.ofMillis(1), 1, /* isDryRun= */ true)
+                .expiredVersions()
+                .contains(1L));
+    AtomicBoolean hasChanged = new AtomicBoolean();
+    // The visit lists the table's jobs after it has read the properties.
+    Environment environment =
+        cluster.createEnvironment(
+            (operation, target) -> {
+              if (target.equals(table.getLayout().getStatesPrefix())
+                  && !hasChanged.getAndSet(true)) {
+                appendFiles(2, 3, Map.of(key, value));
+              }
+            });
+
+    new TableMaintainer(coordinator, Table.at(environment, location), /* hasUsers= */ false)
+        .maintainTable();
+
+    assertThat(listVersions()).startsWith(1L, 2L, 3L);
   }
 }

@@ -16,6 +16,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -195,7 +196,8 @@ public final class JobOpener {
                 .filter(TableHead::isInCatalog)
                 .map(head -> head.metadata().uuid())
                 .orElse(null),
-            false));
+            false,
+            null));
   }
 
   /**
@@ -235,7 +237,13 @@ public final class JobOpener {
               : ": " + DefinitionComparator.describeDifferences(job.getPlan().options(), options));
     }
     if (job != null) {
+      if (state.status() == JobState.Status.COMMITTING
+          && state.isForeignTo(table.getEnvironment().getRights())) {
+        return resumeJob(jobId, options, job.getStateMachine().resolveState().state());
+      }
       checkRights(job);
+    } else {
+      state.checkUser(table.getEnvironment().getRights());
     }
     if (table.isInCatalog() && state.result() != null) {
       new StateReconciler(table, jobId).checkAncestryKnown(table.loadHead(), state.result());
@@ -300,7 +308,9 @@ public final class JobOpener {
         null,
         null,
         plan.tableUuid(),
-        false);
+        false,
+        Objects.requireNonNullElse(
+            UserRights.findName(plan.plan().rights()), JobState.ADMINISTRATOR));
   }
 
   /** Returns the {@link JobState#optionsHash} of a job with {@code options}. */

@@ -3,6 +3,7 @@ package dev.stagewrite.core.job;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.storage.RecordFormat;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.PointerUpdate;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableUuid always present for a catalog table; otherwise once COMMITTED, except in format
  *     version 1
  * @param isExpired whether expiry may have dropped the job's version
+ * @param user the named user of the plan, or empty without one; null before format version 4
  */
 public record JobState(
     Status status,
@@ -36,7 +38,12 @@ public record JobState(
     @Nullable CommitResult result,
     @Nullable String abortReason,
     @Nullable String tableUuid,
-    boolean isExpired) {
+    boolean isExpired,
+    @Nullable String user) {
+
+  /** The {@code user} of a job that no named user opened. */
+  static final String ADMINISTRATOR = "";
+
   public static final RecordFormat<JobState> FORMAT =
       RecordFormat.of("state", JobState.class)
           .withVersion1Upgrade(state -> state.put("isExpired", false).putArray("generations"));
@@ -65,6 +72,21 @@ public record JobState(
   /** Returns whether the job is COMMITTED or ABORTED, after which only its expiry mark changes. */
   public boolean hasEnded() {
     return status == Status.COMMITTED || status == Status.ABORTED;
+  }
+
+  /** Returns whether {@code rights} are those of a named user who did not open the job. */
+  public boolean isForeignTo(@Nullable UserRights rights) {
+    return rights != null && user != null && !user.equals(rights.name());
+  }
+
+  /** Refuses a named user who repeats the id of a job that another user has committed. */
+  public void checkUser(@Nullable UserRights rights) {
+    if (rights != null && user != null && result != null) {
+      rights.checkJobOwner(
+          result.jobId(),
+          user.equals(ADMINISTRATOR) ? null : user,
+          "committed as version " + result.version());
+    }
   }
 
   /** Returns the successor that records an intent. */
@@ -99,7 +121,8 @@ public record JobState(
         null,
         null,
         tableUuid,
-        false);
+        false,
+        user);
   }
 
   JobState toOpen() {
@@ -121,7 +144,8 @@ public record JobState(
         commitResult,
         null,
         newTableUuid,
-        false);
+        false,
+        user);
   }
 
   /** Returns the successor of a committed job whose version expiry is about to drop. */
@@ -139,7 +163,8 @@ public record JobState(
         result,
         abortReason,
         tableUuid,
-        true);
+        true,
+        user);
   }
 
   /** Returns this state with another intent, for the second copy of an expired job's state. */
@@ -157,7 +182,8 @@ public record JobState(
         result,
         abortReason,
         tableUuid,
-        isExpired);
+        isExpired,
+        user);
   }
 
   /** Returns the successor of a job that will never commit. */
@@ -183,6 +209,7 @@ public record JobState(
         commitResult,
         reason,
         tableUuid,
-        false);
+        false,
+        user);
   }
 }

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and conditionally writes a job's state, and resolves an intent. Thread-safe. */
@@ -187,10 +188,15 @@ public final class JobStateMachine {
 
   /** Aborts the job unless it committed, and returns its final state. */
   public JobState abortJob(String reason) {
+    return abortJob(reason, state -> true);
+  }
+
+  /** As above, but returns an OPEN state unchanged unless {@code shouldAbort} accepts it. */
+  public JobState abortJob(String reason, Predicate<JobState> shouldAbort) {
     Optional<TableHead> head = new StateReconciler(table, jobId).reconcileState().head();
     while (true) {
       Observation current = resolveState();
-      if (current.state().hasEnded()) {
+      if (current.state().hasEnded() || !shouldAbort.test(current.state())) {
         return current.state();
       }
       writeState(current, createFinalState(current.state(), head, reason));

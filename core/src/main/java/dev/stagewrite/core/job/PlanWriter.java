@@ -6,6 +6,7 @@ import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.CatalogPointer;
 import dev.stagewrite.core.table.CheckScope;
@@ -105,11 +106,14 @@ record PlanWriter(Table table, int rangeSize) {
             new TreeMap<>(options),
             definition.mode(),
             definition.definition(),
-            TableProperties.addCheckScopes(
-                head,
-                definition.properties(),
-                definition.mode(),
-                CheckScope.of(table.getLocation().getName(), List.of())),
+            StoredChecks.recordUser(
+                head.map(TableHead::metadata).orElse(null),
+                TableProperties.addCheckScopes(
+                    head,
+                    definition.properties(),
+                    definition.mode(),
+                    CheckScope.of(table.getLocation().getName(), List.of())),
+                UserRights.findName(table.getEnvironment().getRights())),
             head.map(TableHead::getCurrentVersion).orElse(0L),
             head.map(found -> PlannedBase.of(found.metadata(), definition.definition()))
                 .orElse(null),

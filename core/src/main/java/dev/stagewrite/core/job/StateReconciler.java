@@ -484,6 +484,7 @@ public final class StateReconciler {
         null,
         null,
         null,
-        false);
+        false,
+        null);
   }
 }

@@ -48,6 +48,20 @@ public final class VersionManager {
   public record ExpiryReport(
       boolean isDryRun, List<Long> expiredVersions, List<Long> retainedVersions) {}
 
+  /** The limits of an expiry, which also keeps each snapshot that {@code isPinned}. */
+  public record Retention(Duration olderThan, int retainLast, Predicate<Snapshot> isPinned) {
+    public static final Retention KEEP_ALL = new Retention(Duration.ZERO, 1, snapshot -> true);
+
+    /** Refuses invalid limits. */
+    public Retention {
+      if (retainLast < 1 || olderThan.isNegative()) {
+        throw StagewriteException.ofInvalidInput(
+            "Expiry needs retainLast >= 1 and olderThan >= 0, but retainLast=%d and olderThan=%s",
+            retainLast, olderThan);
+      }
+    }
+  }
+
   /** The current version before and after a rollback. */
   public record RollbackReport(boolean isDryRun, long previousVersion, long version) {}
 
@@ -69,24 +83,22 @@ public final class VersionManager {
    * versions, and the {@code retainLast} versions that were current most recently.
    */
   public ExpiryReport expireVersions(Duration olderThan, int retainLast, boolean isDryRun) {
-    return expireVersions(olderThan, retainLast, snapshot -> false, isDryRun);
+    Retention retention = new Retention(olderThan, retainLast, snapshot -> false);
+    return expireVersions(head -> retention, isDryRun);
   }
 
-  /** As above, and it also keeps each snapshot that {@code isPinned}. */
+  /** As above, with the retention that {@code getRetention} gives the head of each try. */
   public ExpiryReport expireVersions(
-      Duration olderThan, int retainLast, Predicate<Snapshot> isPinned, boolean isDryRun) {
-    if (retainLast < 1 || olderThan.isNegative()) {
-      throw StagewriteException.ofInvalidInput(
-          "Expiry needs retainLast >= 1 and olderThan >= 0, but retainLast=%d and olderThan=%s",
-          retainLast, olderThan);
-    }
+      Function<TableHead, Retention> getRetention, boolean isDryRun) {
     ExpiryReport report =
         applyChange(
             isDryRun,
             head -> {
+              Retention retention = getRetention.apply(head);
               List<Snapshot> expired =
-                  selectExpiredSnapshots(head, olderThan, retainLast).stream()
-                      .filter(isPinned.negate())
+                  selectExpiredSnapshots(head, retention.olderThan(), retention.retainLast())
+                      .stream()
+                      .filter(retention.isPinned().negate())
                       .toList();
               Set<Long> expiredIds =
                   expired.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());

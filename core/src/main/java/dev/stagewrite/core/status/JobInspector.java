@@ -106,6 +106,15 @@ public final class JobInspector {
             .orElse(state);
   }
 
+  private static JobSummary.Status classifyCommit(TableHead head, long version) {
+    if (head.isRolledBack(version)) {
+      return JobSummary.Status.ROLLED_BACK;
+    }
+    return head.isAncestryKnown(version)
+        ? JobSummary.Status.COMMITTED
+        : JobSummary.Status.ROLLBACK_UNKNOWN;
+  }
+
   private static JobSummary createSummary(
       String jobId,
       JobState state,
@@ -115,10 +124,11 @@ public final class JobInspector {
     String openedAt = Instant.ofEpochMilli(state.openedAtMillis()).toString();
     CommitResult result = state.result();
     if (result != null) {
-      boolean isRolledBack = head.filter(found -> found.isRolledBack(result.version())).isPresent();
+
       return new JobSummary(
           jobId,
-          isRolledBack ? JobSummary.Status.ROLLED_BACK : JobSummary.Status.COMMITTED,
+          head.map(found -> classifyCommit(found, result.version()))
+              .orElse(JobSummary.Status.COMMITTED),
           openedAt,
           null,
           null,

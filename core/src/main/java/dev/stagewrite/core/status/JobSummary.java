@@ -31,6 +31,8 @@ public record JobSummary(
     COMMITTED,
     /** Committed, and since undone by a rollback. */
     ROLLED_BACK,
+    /** Committed, but another engine has expired the snapshots that would show a rollback. */
+    ROLLBACK_UNKNOWN,
     ABORTED
   }
 }

@@ -3,6 +3,7 @@ package dev.stagewrite.core.storage;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a named user of a cluster may access. A prefix consists of whole path segments, and has no
@@ -32,6 +33,11 @@ public record UserRights(
     readPrefixes = List.copyOf(readPrefixes);
     writePrefixes = List.copyOf(writePrefixes);
     hiddenPrefixes = List.copyOf(hiddenPrefixes);
+  }
+
+  /** Returns the name of the user of {@code rights}; null for an administrator. */
+  public static @Nullable String findName(@Nullable UserRights rights) {
+    return rights == null ? null : rights.name;
   }
 
   /** Returns whether the user may read an object, a prefix or a table. */
@@ -65,6 +71,25 @@ public record UserRights(
         && other.writePrefixes.stream().allMatch(prefix -> isBelow(writePrefixes.stream(), prefix))
         && other.readPrefixes.stream()
             .allMatch(prefix -> isBelow(streamReadablePrefixes(), prefix));
+  }
+
+  /**
+   * Refuses a request for a job that {@code owner} opened, unless that is this user. Otherwise the
+   * writes of two users who chose one job id would be published only once.
+   *
+   * @param owner null for an administrator
+   * @param status completes "which is ..."
+   */
+  public void checkJobOwner(String jobId, @Nullable String owner, String status) {
+    if (!name.equals(owner)) {
+      throw new UserAccessException(
+          "User '%s' may not use the id of job '%s', which %s opened and which is %s. Use another job id"
+              .formatted(
+                  name,
+                  jobId,
+                  owner == null ? "an administrator" : "user '" + owner + "'",
+                  status));
+    }
   }
 
   /** Returns a copy that may also write {@code prefix}. */

@@ -9,14 +9,16 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that a check can read, in any letter case. A name has one meaning, or it is refused.
  *
  * @param tableNames the names of the whole version
  * @param inputNames the names of the job's inputs
+ * @param user the named user who stored the check, if one did
  */
-public record CheckScope(List<String> tableNames, List<String> inputNames) {
+public record CheckScope(List<String> tableNames, List<String> inputNames, @Nullable String user) {
   /** The rows that a name stands for. */
   public enum Meaning {
     RESULT("the job's result (write job_result)"),
@@ -33,14 +35,27 @@ public record CheckScope(List<String> tableNames, List<String> inputNames) {
 
   /** Returns the scope of a check that a job of {@code tableName} states. */
   public static CheckScope of(String tableName, Collection<String> inputNames) {
-    return new CheckScope(List.of(tableName), inputNames.stream().sorted().toList());
+    return new CheckScope(List.of(tableName), inputNames.stream().sorted().toList(), null);
   }
 
   /** Returns a scope that also has the names of {@code other}. */
   public CheckScope addNames(CheckScope other) {
     return new CheckScope(
         Stream.concat(tableNames.stream(), other.tableNames.stream()).toList(),
-        Stream.concat(inputNames.stream(), other.inputNames.stream()).toList());
+        Stream.concat(inputNames.stream(), other.inputNames.stream()).toList(),
+        user);
+  }
+
+  /**
+   * Refuses the input {@code inputName} to a check that another named user than {@code jobUser} has
+   * stored. The check's failure would show rows that this user may have no right to read.
+   */
+  public void checkInputAccess(String inputName, @Nullable String jobUser) {
+    if (user != null && !user.equals(jobUser)) {
+      throw StagewriteException.ofInvalidInput(
+          "A check that user '%s' stored may read the input '%s' only in that user's jobs. To apply it to all writers, let an administrator remove it and store it again",
+          user, inputName);
+    }
   }
 
   /**

@@ -53,7 +53,7 @@ public final class StoredChecks {
     // An earlier release or another engine stored the check, under any name that the table has had.
     Set<String> tableNames = listFormerNames(metadata);
     tableNames.addAll(jobScope.tableNames());
-    return new CheckScope(List.copyOf(tableNames), jobScope.inputNames());
+    return new CheckScope(List.copyOf(tableNames), jobScope.inputNames(), null);
   }
 
   /**
@@ -76,6 +76,29 @@ public final class StoredChecks {
       allChanges.remove(key, properties.get(key));
     }
     allChanges.putAll(changes);
+    return allChanges;
+  }
+
+  /**
+   * Returns the result of {@link #recordScopes}, with {@code user} in the scope of each new check.
+   */
+  public static Map<String, String> recordUser(
+      @Nullable TableMetadata metadata, Map<String, String> changes, @Nullable String user) {
+    Map<String, String> storedChecks =
+        selectChecks(metadata == null ? Map.of() : metadata.properties());
+    Map<String, String> allChanges = new TreeMap<>(changes);
+    for (String sql : selectChecks(changes).values()) {
+      if (!storedChecks.containsValue(sql)) {
+        allChanges.computeIfPresent(
+            formatScopeKey(sql),
+            (key, text) -> {
+              CheckScope scope = Json.decodeValue(text.getBytes(UTF_8), CheckScope.class);
+              return new String(
+                  Json.encodeValue(new CheckScope(scope.tableNames(), scope.inputNames(), user)),
+                  UTF_8);
+            });
+      }
+    }
     return allChanges;
   }
 

@@ -3,6 +3,7 @@ package dev.stagewrite.query.inspect;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.CheckScope;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.StoredChecks;
@@ -138,9 +139,9 @@ final class InspectedVersion {
                       || name.equalsIgnoreCase(table.getLocation().getName()))
           .forEach(name -> sources.put(name, openSnapshot(name, snapshot)));
     } else {
+      CheckScope scope = findScope(job, metadata, requestSql);
       Map<String, CheckScope.Meaning> meanings =
-          CheckNames.resolveNames(
-              engine, sql, findScope(job, metadata, requestSql), job.getPlan().mode());
+          CheckNames.resolveNames(engine, sql, scope, job.getPlan().mode());
       Set<String> inputNames = new TreeSet<>();
       meanings.forEach(
           (name, meaning) -> {
@@ -152,6 +153,9 @@ final class InspectedVersion {
               case INPUT -> inputNames.add(name);
             }
           });
+      for (String name : inputNames) {
+        scope.checkInputAccess(name, UserRights.findName(job.getPlan().rights()));
+      }
       Map<String, InputSource> inputs =
           new UnprunedInputs(job)
               .openInputs(
