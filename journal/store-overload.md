@@ -64,3 +64,54 @@ had taken 175 s with an older plan, and 127 s with 1,024 open files on warm work
 So the limits cost nothing visible, and refusals do no harm. But so few refusals are a mild overload: the run does not show what happens at 600 workers.
 
 With all failures the job took 209 s. It had staged 813 of its batches when a third of the workers, the coordinator and a store node failed, and the rest took about 100 s, against about 50 s without failures.
+
+## Saturated links and disks
+
+The first layer bounded descriptors. With a slow link or disk, goodput still collapsed, because every layer answered latency with more traffic. The bugs are
+[slow writes](bugs/slow-writes-multiply-traffic.md), [slow reads between nodes](bugs/slow-peer-reads-time-out.md), [the client's repetitions](bugs/client-repeats-requests-to-busy-store.md),
+[concurrent transfers](bugs/concurrent-transfers-starve-each-other.md), [elections on slow disks](bugs/slow-disks-never-elect.md) and [the coordinator's loops](bugs/coordinator-amplifies-load.md).
+
+**A wrong guess: that timeouts by progress suffice for large transfers.** Links stayed full, but 300 uploads starved each other. Only the first option below was built.
+
+| Option | Judgement |
+|---|---|
+| A window in the node that follows each transfer's speed, for clients that ask for it | Chosen. Only the node sees a burst of many clients |
+| The same window for all clients | Spark and others hold streams open for minutes, and give up after a few refusals |
+| A limit from the rate of completions | One slow client's transfers would exclude everyone else until they end |
+
+### The overload table
+
+`bin/benchmark store-overload-table --directory D --seconds 40`. Each cell is one run, on 8 cores of a machine whose load average was 30 to 120, beside other runs.
+The first four columns have 20,000 open files, and predate the last change, which keeps small writes at their leader. The last has that change, and 1,024 open files.
+
+| Row | MB/s at 1 times the load | 2 | 10 | 50 | 10; 50 with 1,024 files |
+|---|---|---|---|---|---|
+| 60 kB writes, 40 Mbit/s | 4.3 | 4.1 | 4.3 | 3.8 | 4.3; 4.0 |
+| 60 kB writes, 200 Mbit/s | 17.5 | 19.6 | 20.9 | 17.6 | 19.0; 18.5 |
+| 60 kB writes, syncs of 50 ms | 10.5 | 17.8 | 19.5 | 20.1 | Not run |
+| 60 kB writes, syncs of 500 ms | 1.9 | 2.8 | 3.8 | 3.6 | 4.2; 3.6 |
+| 4 MiB writes, 100 Mbit/s | 9.7 | 10.2 | 10.3 | 10.4 | 11.2; 10.8 |
+| One object of 1 MiB, 100 Mbit/s | 35.0 | 35.6 | 35.7 | 35.0 | 36.0; 35.6 |
+| One object of 4 MiB, 100 Mbit/s | 35.7 | 36.2 | 36.7 | 36.9 | Not run |
+| One single copy of 4 MiB, 100 Mbit/s | 9.8 | 12.0 | 10.1 | 11.3 | 12.3; 11.7 |
+
+The rows with slow syncs are not yet saturated at their first loads. No run had an election or a failed request, and all nodes were ready within 2 s after the last request.
+A node had at most 801 descriptors (474 of 1,024), 176 threads and 1,306 MiB. Two coordinators had no takeover beside four rows at 50 times the load.
+On 40 Mbit/s with 400 threads, the last change raised goodput from 56 to 64 of 72 writes/s.
+
+Refused requests have no order, so one can wait as long as the overload lasts. The longest renewal of a lease took 8.6 s with syncs of 500 ms, and 5.4 s otherwise.
+In `store-overload`, which lacks CPU time, 320 and 3,200 threads moved 577 and 291 MB/s (371 with 32), and a renewal took 0.9 and 5.7 s.
+
+### Findings of the design review that needed no change
+
+| Finding | Why |
+|---|---|
+| No limit on connections; all workers rebuild an exchange index | Already fixed, above and in [exchange-index-owner.md](exchange-index-owner.md) |
+| One failed batch fails the whole queue | It now takes 6 s without a leader, or 20 s without a commit, and the queue is short |
+| A large plan is a hot object | Each worker reads it once. 640 readers of one object of 1 MiB get the full rate of its three links |
+| The cache of index shards is too small above 32,768 producers | An exchange is merged above 10,240 (read, not run) |
+| Requests inside a cache's lock | The waiting readers need the same object, and add no load (read, not run) |
+| Retained fetches have no limit | `StageSchedule.isBlockedOn` bounds their bytes for each worker, and the job's end deletes them (read, not run) |
+| The dispatcher sorts all jobs for each worker | A tick with 600 workers and 256 jobs took 4.6 ms of CPU time |
+| One call's timeout kills the planning process | The timeout is 30 minutes, and the other calls are repeated. An outage fails a call after 60 s, with a retryable code (read, not run) |
+| Each replacement goes to every worker | Not changed, and not measured. Every worker runs consumers of the stage, so the proposed filter saves nothing for one large job |
