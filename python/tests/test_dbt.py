@@ -1,67 +1,11 @@
 """Builds examples/dbt with dbt-core. bin/test-dbt runs it."""
 
 import json
-import shutil
-import subprocess
-import sys
-import uuid
-from pathlib import Path
 
 import pytest
 
 from dbt.adapters.stagewrite.column_types import is_lossless_conversion
-from local_cluster import PROJECT_DIRECTORY
-
-
-class Project:
-    """A copy of the example, with a namespace of its own."""
-
-    def __init__(self, cluster, directory):
-        self.directory = shutil.copytree(PROJECT_DIRECTORY / "examples/dbt", directory)
-        self.schema = f"freight_{uuid.uuid4().hex}"
-        self._cluster = cluster
-        self._client = cluster.create_client()
-        self._variables = {
-            **cluster.variables,
-            "DO_NOT_TRACK": "1",
-            "DBT_VERSION_CHECK": "false",
-            "FREIGHT_SCHEMA": self.schema,
-            "FREIGHT_EVENTS": (directory / "events").as_uri(),
-        }
-
-    def run_dbt(self, command, day="2027-01-01", expected_status=0):
-        program = Path(sys.executable).with_name("dbt")
-        process = subprocess.run(
-            [program, *command.split(), "--vars", json.dumps({"day": day})],
-            env=self._variables,
-            cwd=self.directory,
-            capture_output=True,
-            text=True,
-            timeout=600,
-            check=False,
-        )
-        assert process.returncode == expected_status, process.stdout + process.stderr
-        return process.stdout
-
-    def write_model(self, name, sql):
-        (self.directory / "models" / f"{name}.sql").write_text(sql)
-
-    def run_sql(self, sql):
-        return self._client.run_sql(sql)
-
-    def publish_version(self, name):
-        """Return the location of a table, and a new version with the same rows."""
-        job = self.run_sql(f"COMMENT ON TABLE {self.schema}.{name} IS 'kept'").job
-        return job.key.table, job.result.version
-
-    def roll_back(self, table, version):
-        self._cluster.run_command(
-            "rollback", "--table", table, "--version", str(version)
-        )
-
-    def read_rows(self, name, columns="*"):
-        sql = f"SELECT {columns} FROM {self.schema}.{name} ORDER BY ALL"
-        return [tuple(row.values()) for row in self.run_sql(sql).result.rows]
+from dbt_project import Project
 
 
 @pytest.fixture
@@ -172,6 +116,7 @@ def test_value_that_a_snapshot_would_round_is_refused(project):
         ("TIMESTAMP_NS", "TIMESTAMP", True),
         ("DATE", "TIMESTAMP WITH TIME ZONE", True),
         ("STRUCT(a TINYINT[2], b JSON)", "STRUCT(A INTEGER[], b VARCHAR)", True),
+        ("STRUCT(a DATE)", 'STRUCT("a" DATE)', True),
         ("DECIMAL(9,1)", "BIGINT", False),
         ("DOUBLE", "DECIMAL(18,2)", False),
         ("DOUBLE", "FLOAT", False),
@@ -304,9 +249,9 @@ def test_job_ids_append_once_after_a_rollback_of_a_build(project):
     project.roll_back(table, version)
 
     project.run_dbt("run --select days", "2027-01-02")
-    output = project.run_dbt("run --select days", expected_status=1)
+    output = project.run_dbt("run --select days")
 
-    assert "already has rows" in output
+    assert "published earlier by the table's build" in output
     assert project.read_rows("days") == [("2027-01-01",), ("2027-01-02",)]
 
 

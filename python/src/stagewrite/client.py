@@ -143,6 +143,7 @@ class Client:
         *,
         should_restart: bool = False,
         on_progress: Callable[[StatementResult], object] | None = None,
+        on_staged: Callable[[JobProgress], object] | None = None,
     ) -> StatementResult:
         """Run statements in order, and return the last result or raise the first error.
 
@@ -151,26 +152,62 @@ class Client:
                 finished statements. The default is a new id for each call.
             should_restart: Whether an open job of the script is planned again.
             on_progress: Receives each state of each statement, including its result.
+            on_staged: If it is given, each job stages its rows, and commits only after
+                this function has returned. An exception from it aborts the job.
         """
         job_id = uuid.uuid4().hex if job_id is None else job_id
         script = Script(sql=script) if isinstance(script, str) else script
-        submission = {**script.to_submission(job_id), "shouldRestart": should_restart}
-        statement_number = 1
+        for statement_number in itertools.count(1):
+            submission = {
+                **script.to_submission(job_id),
+                "statementNumber": statement_number,
+                "shouldRestart": should_restart,
+            }
+            state = (
+                self._await_statement(submission, on_progress)
+                if on_staged is None
+                else self._stage_and_commit(submission, on_progress, on_staged)
+            )
+            for warning in state.job.warnings if state.job else ():
+                _LOGGER.warning("%s", warning)
+            if state.is_last:
+                break
+        return state
+
+    def _stage_and_commit(
+        self,
+        submission: Mapping[str, Any],
+        on_progress: Callable[[StatementResult], object] | None,
+        on_staged: Callable[[JobProgress], object],
+    ) -> StatementResult:
+        state = self._await_statement(
+            {**submission, "shouldOnlyStage": True}, on_progress
+        )
+        if state.result is not None or state.explanation is not None:
+            return state
+        if state.job is not None and state.job.phase == "STAGED":
+            try:
+                on_staged(state.job)
+            except Exception:
+                self.abort_job(state.job.key.table, state.job.key.job_id)
+                raise
+        return self._await_statement(
+            {**submission, "shouldRestart": False}, on_progress
+        )
+
+    def _await_statement(
+        self,
+        submission: Mapping[str, Any],
+        on_progress: Callable[[StatementResult], object] | None,
+    ) -> StatementResult:
         while True:
             state = self._transport.call_operation(
-                "sql",
-                {**submission, "statementNumber": statement_number},
-                StatementResult,
-                job_id,
+                "sql", submission, StatementResult, submission["script"]["jobId"]
             )
             if on_progress is not None:
                 on_progress(state)
-            if state.is_finished and state.job is not None:
-                for warning in state.job.warnings:
-                    _LOGGER.warning("%s", warning)
-            if state.is_last:
+            if state.is_finished:
                 return state
-            statement_number += state.is_finished
 
     def get_progress(self, table: str, job_id: str) -> JobProgress:
         """Return a job's progress, after waiting up to 250 ms for the job to end.

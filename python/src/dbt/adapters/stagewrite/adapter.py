@@ -2,7 +2,9 @@
 
 import copy
 import hashlib
-from collections.abc import Iterable
+import re
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,13 +15,13 @@ from dbt.adapters.sql import SQLAdapter
 from dbt_common.clients.agate_helper import table_from_data_flat
 from dbt_common.exceptions import DbtRuntimeError
 
-from dbt.adapters.stagewrite.column_types import is_lossless_conversion
+from dbt.adapters.stagewrite.column_types import is_lossless_conversion, is_promotion
 from dbt.adapters.stagewrite.connections import (
     WAREHOUSE_DATABASE,
     StagewriteConnectionManager,
     create_response,
 )
-from stagewrite import JobUndoneError, StatementResult
+from stagewrite import JobAbortedError, JobProgress, JobUndoneError, StatementResult
 
 _CATALOG_COLUMNS = [
     "table_database",
@@ -39,6 +41,8 @@ _CATALOG_COLUMNS = [
 class StagewriteRelation(BaseRelation):
     """A table or view. One of the warehouse is named without a database."""
 
+    require_alias: bool = False
+
     def render(self) -> str:
         catalog = None if self.database == WAREHOUSE_DATABASE else self.database
         parts = (catalog, self.schema, self.identifier)
@@ -57,7 +61,7 @@ class StagewriteAdapter(SQLAdapter):
 
     @classmethod
     def is_cancelable(cls) -> bool:
-        return False
+        return True
 
     @classmethod
     def quote(cls, identifier: str) -> str:
@@ -66,12 +70,23 @@ class StagewriteAdapter(SQLAdapter):
     @classmethod
     def convert_number_type(cls, agate_table: agate.Table, col_idx: int) -> str:
         """A seed's fractions are decimals, because they are often prices."""
-        scale = agate_table.aggregate(agate.MaxPrecision(col_idx))
-        return f"DECIMAL(38, {scale})" if scale else "BIGINT"
+        values = agate_table.columns[col_idx].values_without_nulls()
+        # The trailing zeros of 1.50 count: the next edit of that price can be 1.55.
+        scale = max((-value.as_tuple().exponent for value in values), default=0)
+        if scale > 0:
+            return f"DECIMAL(38, {scale})"
+        return cls.convert_integer_type(agate_table, col_idx)
 
     @classmethod
     def convert_integer_type(cls, agate_table: agate.Table, col_idx: int) -> str:
-        return "BIGINT"
+        values = agate_table.columns[col_idx].values_without_nulls()
+        fits_bigint = all(-(2**63) <= value < 2**63 for value in values)
+        return "BIGINT" if fits_bigint else "DECIMAL(38, 0)"
+
+    @classmethod
+    def convert_datetime_type(cls, agate_table: agate.Table, col_idx: int) -> str:
+        values = agate_table.columns[col_idx].values_without_nulls()
+        return "TIMESTAMPTZ" if any(value.tzinfo for value in values) else "TIMESTAMP"
 
     def list_schemas(self, database: str) -> list[str]:
         return [row["name"] for row in self._select_rows("SHOW SCHEMAS")]
@@ -104,36 +119,98 @@ class StagewriteAdapter(SQLAdapter):
         return self._describe_columns(f"FROM ({sql}\n)")
 
     def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
-        """Check the new rows of a snapshot. A string has no maximum length to raise."""
+        """A string has no maximum length to raise, so this only checks the types."""
         self.check_column_types(str(current), f"FROM {goal}")
 
     @available
-    def check_column_types(self, table: str, sql: str) -> None:
-        """Raise if writing the rows of `sql` to `table` could round or truncate a value."""
+    def check_column_types(
+        self, table: str, sql: str, should_widen: bool = False
+    ) -> None:
+        """Raise if writing the rows of `sql` to `table` could round or truncate a value.
+
+        Args:
+            should_widen: Whether a column takes the wider type of `sql`, if Iceberg allows it.
+        """
         table_types = {
             column.name.lower(): column.dtype
             for column in self._describe_columns(table)
         }
+        promoted_columns = []
         for column in self.get_column_schema_from_query(sql):
             table_type = table_types.get(column.name.lower(), column.dtype)
-            if not is_lossless_conversion(column.dtype, table_type):
+            if should_widen and is_promotion(table_type, column.dtype):
+                promoted_columns.append(column)
+            elif not is_lossless_conversion(column.dtype, table_type):
                 raise DbtRuntimeError(
                     f"The column {column.name} has the type {column.dtype}, whose values"
                     f" could change as {table_type}, its type in {table}. Cast it in the"
                     " model, or build the table again with a wider type"
                 )
+        for column in promoted_columns:
+            self.connections.run_script(
+                f"ALTER TABLE {table} ALTER {self.quote(column.name)} TYPE {column.dtype}"
+            )
 
     @available
-    def refresh_table(self, sql: str) -> AdapterResponse:
-        """Run the CREATE OR REPLACE TABLE `sql` as an incremental refresh."""
+    def list_retyped_columns(self, table: str, sql: str) -> list[str]:
+        """Return the columns of `sql` that a new table would store unlike `table`."""
+        table_types = self._list_stored_types(table, f"FROM {table}")
+        return [
+            name
+            for name, stored_type in self._list_stored_types(table, sql).items()
+            if table_types.get(name, stored_type) != stored_type
+        ]
+
+    def _list_stored_types(self, table: str, sql: str) -> dict[str, str]:
+        """Return the Iceberg types by name, without field ids and nullability."""
+        return {
+            column["name"].lower(): re.sub(
+                r"\b\d+: |optional |required ", "", column["type"].lower()
+            )
+            for column in self._explain_overwrite(table, sql)["schema"]
+        }
+
+    @available
+    def publish_rows(self, sql: str, is_refresh: bool) -> AdapterResponse:
+        """Run `sql`. With `is_refresh`, a CREATE OR REPLACE TABLE is incremental."""
         return create_response(
-            self.connections.run_script(sql, incremental="AUTOMATIC")
+            self.connections.run_script(
+                sql, incremental="AUTOMATIC" if is_refresh else None
+            )
         )
 
     @available
-    def reads_own_table(self, sql: str) -> bool:
-        """Plan the write `sql`, and return whether it reads the table that it writes."""
-        return bool(self._explain_statement(sql).get("readsTable"))
+    def replace_view(
+        self, view: str, query: str, sql: str, is_refresh: bool
+    ) -> AdapterResponse:
+        """Run `sql`, which creates a table of `query` under the name of `view`.
+
+        A table can neither have a view's name nor be renamed, so the view is dropped
+        first, and is restored if `sql` fails.
+        """
+        self._explain_statement(f"FROM ({query}\n)")
+        ((definition,),) = (
+            row.values() for row in self._select_rows(f"SHOW CREATE VIEW {view}")
+        )
+        self.connections.run_script(f"DROP VIEW {view}")
+        try:
+            response: AdapterResponse = self.publish_rows(sql, is_refresh)
+        except DbtRuntimeError:
+            # This is refused if the table was published after all.
+            with suppress(DbtRuntimeError):
+                self.connections.run_script(definition)
+            raise
+        return response
+
+    @available
+    def reads_own_table(self, table: str, sql: str) -> bool:
+        """Plan the query `sql`, and return whether it reads `table`."""
+        return bool(self._explain_overwrite(table, sql).get("readsTable"))
+
+    def _explain_overwrite(self, table: str, sql: str) -> dict[str, Any]:
+        return self._explain_statement(
+            f"CREATE OR REPLACE TABLE {table} PARTITIONED BY () AS {sql}"
+        )
 
     @available
     def render_without_full_refresh(self, context: dict[str, Any], code: str) -> str:
@@ -147,28 +224,70 @@ class StagewriteAdapter(SQLAdapter):
             context["flags"] = original_flags
 
     @available
-    def append_once(self, sql: str, job_id: str, build_id: str) -> AdapterResponse:
-        """Run `sql` once for `job_id` and `build_id`, and again after each rollback."""
+    def parse_build_id(self, definition: str) -> str:
+        """Return the build id in the output of SHOW CREATE TABLE, or an empty string."""
+        return "".join(re.findall("'dbt[.]build-id' = '([^']*)'", definition))
+
+    @available
+    def append_once(
+        self, sql: str, job_id: str, table: str, build_id: str
+    ) -> AdapterResponse:
+        """Run `sql` once for `job_id` and `build_id`, and again after a rollback or abort."""
+
+        def check_build(consequence: str) -> None:
+            ((definition,),) = (
+                row.values() for row in self._select_rows(f"SHOW CREATE TABLE {table}")
+            )
+            if self.parse_build_id(definition) != build_id:
+                raise DbtRuntimeError(
+                    f"{table} was built again during the append of job_id={job_id}. {consequence}"
+                )
+
         # The id refuses any other text, so invalid SQL must fail before it is recorded.
         self._explain_statement(sql)
-        while (state := self._run_once(sql, job_id, build_id)) is None:
-            build_id += " again"
-        return create_response(state)
+        scope = table + build_id
+        while True:
+            state = self._run_once(
+                sql,
+                job_id,
+                scope,
+                lambda _: check_build("Nothing was appended; repeat the model"),
+            )
+            if state is not None:
+                break
+            scope += " again"
+        response = create_response(state)
+        check_build(f"If its rows ({response}) follow that build, roll them back")
+        return response
 
     @available
     def mark_build(self, sql: str, build_id: str) -> bool:
-        """Run `sql` once for `build_id`. Return False if a rollback has undone it."""
+        """Run `sql` once for `build_id`. Return False if it was undone or aborted."""
         return self._run_once(sql, "dbt-build-mark", build_id) is not None
 
-    def _run_once(self, sql: str, job_id: str, build_id: str) -> StatementResult | None:
-        """Return None if `sql` was published earlier, and has been undone."""
-        digest = hashlib.sha256(build_id.encode()).hexdigest()[:16]
+    def _run_once(
+        self,
+        sql: str,
+        job_id: str,
+        scope: str,
+        on_staged: Callable[[JobProgress], None] | None = None,
+    ) -> StatementResult | None:
+        """Return None if the job of an earlier run of `sql` was undone or aborted."""
+        digest = hashlib.sha256(scope.encode()).hexdigest()[:16]
+        phases: set[str] = set()
         try:
             state: StatementResult = self.connections.run_script(
-                sql, f"{job_id}-{digest}", should_restart=True
+                sql,
+                f"{job_id}-{digest}",
+                should_restart=True,
+                on_job=lambda job: phases.add(job.phase),
+                on_staged=on_staged,
             )
         except DbtRuntimeError as error:
-            if isinstance(error.__cause__, JobUndoneError):
+            has_run = bool(phases & {"RUNNING", "COMMITTING", "STAGED"})
+            if isinstance(error.__cause__, JobUndoneError) or (
+                isinstance(error.__cause__, JobAbortedError) and not has_run
+            ):
                 return None
             raise
         return state

@@ -11,7 +11,7 @@ _TOKEN_PATTERN = re.compile(
     re.VERBOSE,
 )
 _INTEGER_PATTERN = re.compile(r"U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)")
-_DECIMAL_PATTERN = re.compile(r"DECIMAL\(\d+,(\d+)\)")
+_DECIMAL_PATTERN = re.compile(r"DECIMAL\((?P<precision>\d+),(?P<scale>\d+)\)")
 # A table stores the types of one tuple alike.
 _EQUIVALENT_TYPES = (
     ("TIME", "TIME_NS"),
@@ -30,8 +30,19 @@ def is_lossless_conversion(model_type: str, table_type: str) -> bool:
     return len(sources) == len(targets) and all(map(_fits_type, sources, targets))
 
 
+def is_promotion(table_type: str, model_type: str) -> bool:
+    """Return whether `model_type` is wider, and ALTER COLUMN can change `table_type` to it."""
+    old, new = map(_DECIMAL_PATTERN.fullmatch, (table_type, model_type))
+    if old and new:
+        return old["scale"] == new["scale"] and int(old["precision"]) < int(
+            new["precision"]
+        )
+    return (table_type, model_type) in (("INTEGER", "BIGINT"), ("FLOAT", "DOUBLE"))
+
+
 def _fits_type(source: str, target: str) -> bool:
-    if source in (target, '"NULL"') or target == "VARCHAR":
+    # DESCRIBE quotes the field names of a table, but not those of a query.
+    if source.strip('"') in (target.strip('"'), "NULL") or target == "VARCHAR":
         return True
     source_scale, target_scale = _find_scale(source), _find_scale(target)
     if source_scale is not None and target_scale is not None:
@@ -45,5 +56,5 @@ def _fits_type(source: str, target: str) -> bool:
 
 def _find_scale(type_name: str) -> int | None:
     if match := _DECIMAL_PATTERN.fullmatch(type_name):
-        return int(match[1])
+        return int(match["scale"])
     return 0 if _INTEGER_PATTERN.fullmatch(type_name) else None

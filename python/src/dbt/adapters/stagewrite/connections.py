@@ -2,7 +2,7 @@
 
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import date, datetime
 from decimal import Decimal
@@ -17,6 +17,7 @@ from dbt_common.exceptions import DbtDatabaseError
 from dbt_common.invocation import get_invocation_id
 
 import stagewrite
+from stagewrite.responses import JobKey, JobProgress
 
 WAREHOUSE_DATABASE = "warehouse"
 """dbt's name for the cluster's warehouse. Any other database is a catalog."""
@@ -62,6 +63,11 @@ class StagewriteConnectionManager(BaseConnectionManager):
 
     TYPE = "stagewrite"
 
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._open_jobs: dict[str, JobKey] = {}
+        """The job of each running script, by script id."""
+
     @classmethod
     def open(cls, connection: Connection) -> Connection:
         profile = connection.credentials
@@ -85,7 +91,11 @@ class StagewriteConnectionManager(BaseConnectionManager):
         pass
 
     def cancel_open(self) -> None:
-        """A job that has started continues, as it does after `stagewrite run` ends."""
+        """Abort the running jobs. One that is missed stages its rows, and never commits."""
+        client: stagewrite.Client = self.get_thread_connection().handle
+        for key in list(self._open_jobs.values()):
+            with suppress(stagewrite.StagewriteError):
+                client.abort_job(key.table, key.job_id)
 
     def execute(
         self,
@@ -113,8 +123,24 @@ class StagewriteConnectionManager(BaseConnectionManager):
         row_limit: int | None = None,
         incremental: Literal["AUTOMATIC"] | None = None,
         should_restart: bool = False,
+        on_job: Callable[[JobProgress], object] | None = None,
+        on_staged: Callable[[JobProgress], object] | None = None,
     ) -> stagewrite.StatementResult:
-        """Run `sql`. The default `job_id` is new, and names dbt's invocation."""
+        """Run `sql`. Each write is staged first, so that a killed dbt publishes nothing.
+
+        Args:
+            job_id: The default is new, and names dbt's invocation.
+            on_job: Receives each progress of a write.
+            on_staged: Raises to abort a write that is about to commit.
+        """
+        script_id = job_id or f"dbt-{get_invocation_id()}-{uuid.uuid4().hex}"
+
+        def track_job(state: stagewrite.StatementResult) -> None:
+            if state.job is not None:
+                self._open_jobs[script_id] = state.job.key
+                if on_job is not None:
+                    on_job(state.job)
+
         with self.exception_handler(sql):
             connection = self.get_thread_connection()
             profile = connection.credentials
@@ -128,11 +154,16 @@ class StagewriteConnectionManager(BaseConnectionManager):
                 row_limit=row_limit or _MAXIMUM_ROW_LIMIT,
                 incremental=incremental,
             )
-            return client.run_sql(
-                script,
-                job_id or f"dbt-{get_invocation_id()}-{uuid.uuid4().hex}",
-                should_restart=should_restart,
-            )
+            try:
+                return client.run_sql(
+                    script,
+                    script_id,
+                    should_restart=should_restart,
+                    on_progress=track_job,
+                    on_staged=on_staged or (lambda job: None),
+                )
+            finally:
+                self._open_jobs.pop(script_id, None)
 
 
 def create_response(state: stagewrite.StatementResult) -> AdapterResponse:

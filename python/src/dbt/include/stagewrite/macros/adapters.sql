@@ -4,12 +4,13 @@
 
 {% macro stagewrite__snapshot_string_as_time(timestamp) %}'{{ timestamp }}'::TIMESTAMP{% endmacro %}
 
-{% macro stagewrite__post_snapshot(staging_relation) %}
-  {% do adapter.drop_relation(staging_relation) %}
-{% endmacro %}
-
 {% macro stagewrite__get_columns_in_relation(relation) %}
   {{ return(adapter.get_columns_in_relation(relation)) }}
+{% endmacro %}
+
+{# stagewrite_prepare_relation has run the sql_header. #}
+{% macro stagewrite__get_empty_subquery_sql(select_sql, select_sql_header=none) %}
+  {{ default__get_empty_subquery_sql(select_sql) }}
 {% endmacro %}
 
 {% macro stagewrite__drop_table(relation) %}DROP TABLE IF EXISTS {{ relation }}{% endmacro %}
@@ -32,14 +33,11 @@
 
 {# A temporary table is an ordinary one, which its materialization drops. #}
 {% macro stagewrite__create_table_as(temporary, relation, compiled_code, language="sql") %}
-  {% if config.get("contract") and config.get("contract").enforced and not temporary %}
-    {{ get_assert_columns_equivalent(compiled_code) }}
-  {% endif %}
   {# A listing can omit a new table, so one that accumulates rows is replaced only on request. #}
   {% set accumulates = model.resource_type == "snapshot"
     or (config.get("materialized") == "incremental" and config.get("incremental_strategy") != "refresh" and not should_full_refresh()) %}
   CREATE {{ "OR REPLACE" if temporary or not accumulates }} TABLE {{ relation }} {{ "" if temporary else stagewrite_format_clauses(stagewrite_get_reset_properties(relation)) }} AS
-  {{ compiled_code }}
+  {{ compiled_code if temporary else stagewrite_order_columns(compiled_code) }}
 {% endmacro %}
 
 {% macro stagewrite_format_clauses(own_properties={}) %}
@@ -56,8 +54,9 @@
   {% endif %}
 {% endmacro %}
 
-{# Each comment is a version, so an unchanged one is not written. A view has none. #}
+{# Each comment is a version, so an unchanged one is not written. #}
 {% macro stagewrite__alter_relation_comment(relation, comment) %}
+  {% if relation.is_view %}{% do exceptions.warn("persist_docs stores nothing for " ~ relation ~ ", because a view has no comments") %}{% endif %}
   {% set clause = "'comment' = " ~ stagewrite_quote_literal(comment) %}
   {% if relation.is_table and clause not in run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
     COMMENT ON TABLE {{ relation }} IS {{ stagewrite_quote_literal(comment) }}

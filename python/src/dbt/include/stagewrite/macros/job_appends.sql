@@ -3,20 +3,23 @@
     dbt.build-id             differs for each build, and is part of the script id of each later append
     dbt.build-job-id         the job_id of the build
     dbt.single-job-build-id  equals dbt.build-id if the build contains only the data of its own job_id
-    dbt.marked-build-id      equals dbt.build-id after stagewrite_mark_build
+    dbt.marked-build-id      equals dbt.build-id after stagewrite_mark_build; absent after a build of release 0.4.0
 #}
 {% macro stagewrite_build_job_table(relation, sql, job_id) %}
   {% set build_sql = render(model.raw_code) %}
-  {% call statement("main") %}
+  {# A build with --empty contains no job's data, also if the model reads a table without ref or source. #}
+  {% set query = stagewrite_order_columns("FROM (" ~ sql ~ "\n) LIMIT 0" if flags.EMPTY else sql) %}
+  {% set script %}
     CREATE {{ "OR REPLACE" if should_full_refresh() }} TABLE {{ relation }}
-    {{ stagewrite_format_clauses({"dbt.build-id": invocation_id, "dbt.build-job-id": job_id}) }} AS {{ sql }}
-  {% endcall %}
-  {% do adapter.cache_added(relation) %}
-  {% set is_single_job_build = not config.get("full_refresh") and adapter.render_without_full_refresh(context, model.raw_code) == build_sql %}
+    {{ stagewrite_format_clauses({"dbt.build-id": invocation_id, "dbt.build-job-id": "" if flags.EMPTY else job_id, "dbt.marked-build-id": "pending"}) }}
+    AS {{ query }}
+  {% endset %}
+  {% do stagewrite_create_table(relation, query, script) %}
+  {% set is_single_job_build = flags.EMPTY or (not config.get("full_refresh") and adapter.render_without_full_refresh(context, model.raw_code) == build_sql) %}
   {% do stagewrite_mark_build(relation, invocation_id, is_single_job_build) %}
 {% endmacro %}
 
-{# A rollback keeps table properties. This publishes one version after each build, and returns false if a rollback has undone it. #}
+{# A rollback to a version of release 0.4.0 keeps table properties. This publishes one version after each build, and returns false if a rollback has undone it. #}
 {% macro stagewrite_mark_build(relation, build_id, is_single_job_build) %}
   {% set properties = "'dbt.marked-build-id' = '" ~ build_id ~ "'" ~ (", 'dbt.single-job-build-id' = '" ~ build_id ~ "'" if is_single_job_build else "") %}
   {{ return(adapter.mark_build("ALTER TABLE " ~ relation ~ " SET (" ~ properties ~ ")", relation ~ build_id)) }}
@@ -24,11 +27,12 @@
 
 {% macro stagewrite_append_job(relation, sql, job_id) %}
   {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
-  {% set build_id = modules.re.findall("'dbt[.]build-id' = '([^']*)'", definition) | join %}
+  {% set build_id = adapter.parse_build_id(definition) %}
   {% set is_single_job_build = "'dbt.single-job-build-id' = '" ~ build_id ~ "'" in definition %}
   {# A mark that follows the build later cannot show whether a rollback came between them. #}
   {% set is_marked = "'dbt.marked-build-id' = '" ~ build_id ~ "'" in definition %}
-  {% if not is_marked or not stagewrite_mark_build(relation, build_id, is_single_job_build) %}
+  {% set needs_mark = not build_id or "'dbt.marked-build-id'" in definition %}
+  {% if needs_mark and not (is_marked and stagewrite_mark_build(relation, build_id, is_single_job_build)) %}
     {# The rows are of an unknown build. It needs an id, or the next such build would leave the script ids unchanged. #}
     {% set build_id, is_single_job_build, definition = invocation_id, false, "" %}
     {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}
@@ -37,11 +41,16 @@
   {% if modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) %}
     {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
   {% else %}
-    {% do adapter.check_column_types(relation | string, sql) %}
+    {% set columns = stagewrite_match_columns(relation, sql) %}
     {% set query = sql if is_single_job_build else stagewrite_format_key_check(relation, sql, job_id) %}
     {% set script = "INSERT INTO " ~ relation ~ " BY NAME FROM (" ~ query ~ "\n)" %}
-    {% do write(script) %}
-    {% do store_result("main", response=adapter.append_once(script, job_id, relation ~ build_id)) %}
+    {% if flags.EMPTY %}
+      {% do stagewrite_change_rows(script) %}
+    {% else %}
+      {% do write(script) %}
+      {% do store_result("main", response=adapter.append_once(script, job_id, relation | string, build_id)) %}
+    {% endif %}
+    {% do stagewrite_drop_columns(relation, columns) %}
   {% endif %}
 {% endmacro %}
 

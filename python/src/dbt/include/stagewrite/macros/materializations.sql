@@ -1,13 +1,51 @@
-{# Each materialization publishes its rows by one statement, so readers never see a missing or partial table. #}
+{# Each materialization publishes its rows by one statement, so readers never see a partial table. #}
 {% macro stagewrite_prepare_relation(type) %}
+  {% do apply_grants(this, config.get("grants"), should_revoke=false) %}
+  {% if stagewrite_has_contract() %}{% do stagewrite_refuse_constraints() %}{% endif %}
   {{ run_hooks(pre_hooks, inside_transaction=false) }}
   {{ run_hooks(pre_hooks, inside_transaction=true) }}
-  {% do apply_grants(this, config.get("grants"), should_revoke=false) %}
-  {% set existing = load_cached_relation(this) %}
-  {% if existing is not none and existing.type != type %}
-    {% do adapter.drop_relation(existing) %}
-  {% endif %}
+  {% if config.get("sql_header") %}{% do run_query(config.get("sql_header")) %}{% endif %}
+  {% if stagewrite_has_contract() %}{% do get_assert_columns_equivalent(sql) %}{% endif %}
   {{ return(this.incorporate(type=type)) }}
+{% endmacro %}
+
+{% macro stagewrite_has_contract() %}
+  {{ return(model.resource_type == "model" and config.get("contract").enforced) }}
+{% endmacro %}
+
+{% macro stagewrite_refuse_constraints() %}
+  {% for owner in [model] + model.columns.values() | list %}
+    {% for constraint in owner.constraints if constraint.warn_unsupported and constraint.warn_unenforced %}
+      {% do exceptions.raise_compiler_error("The " ~ constraint.type ~ " constraint of " ~ owner.name
+        ~ " cannot be enforced. Replace it by a data test, or set warn_unenforced: false to keep it as documentation") %}
+    {% endfor %}
+  {% endfor %}
+{% endmacro %}
+
+{# A contract fixes the order of the columns. #}
+{% macro stagewrite_order_columns(sql) %}
+  {{ return(get_select_subquery(sql) if stagewrite_has_contract() else sql) }}
+{% endmacro %}
+
+{% macro stagewrite_build_table(relation, sql, is_refresh=false) %}
+  {% do stagewrite_create_table(relation, sql, create_table_as(false, relation, sql), is_refresh) %}
+{% endmacro %}
+
+{# Runs script, which creates relation from sql. #}
+{% macro stagewrite_create_table(relation, sql, script, is_refresh=false) %}
+  {% set existing = load_cached_relation(relation) %}
+  {% do write(script) %}
+  {% set response = adapter.replace_view(relation | string, sql, script, is_refresh)
+    if existing is not none and existing.is_view else adapter.publish_rows(script, is_refresh) %}
+  {% do store_result("main", response=response) %}
+  {% do adapter.cache_dropped(relation) %}
+  {% do adapter.cache_added(relation) %}
+{% endmacro %}
+
+{# With --empty the inputs have no rows, which must not count as their deletion. So script is only planned. #}
+{% macro stagewrite_change_rows(script, is_refresh=false) %}
+  {% do write(script) %}
+  {% do store_result("main", response=adapter.publish_rows("EXPLAIN " ~ script if flags.EMPTY else script, is_refresh)) %}
 {% endmacro %}
 
 {% macro stagewrite_finish_relation(relation) %}
@@ -19,13 +57,24 @@
 
 {% materialization table, adapter="stagewrite" %}
   {% set relation = stagewrite_prepare_relation("table") %}
-  {% call statement("main") %}{{ create_table_as(false, relation, sql) }}{% endcall %}
+  {% do stagewrite_build_table(relation, sql) %}
   {{ return(stagewrite_finish_relation(relation)) }}
 {% endmaterialization %}
 
 {% materialization view, adapter="stagewrite" %}
   {% set relation = stagewrite_prepare_relation("view") %}
-  {% call statement("main") %}CREATE OR REPLACE VIEW {{ relation }} AS {{ sql }}{% endcall %}
+  {% set existing = load_cached_relation(relation) %}
+  {% if existing is not none and existing.is_table %}
+    {# A view cannot have a table's name, so it is tried under another one before the table is dropped. #}
+    {% if adapter.reads_own_table(relation | string, sql) %}
+      {% do exceptions.raise_compiler_error("The view " ~ relation ~ " reads the table that it would replace") %}
+    {% endif %}
+    {% set trial = make_temp_relation(relation) %}
+    {% do run_query("CREATE OR REPLACE VIEW " ~ trial ~ " AS " ~ sql) %}
+    {% do adapter.drop_relation(trial) %}
+    {% do adapter.drop_relation(existing) %}
+  {% endif %}
+  {% call statement("main") %}CREATE OR REPLACE VIEW {{ relation }} AS {{ stagewrite_order_columns(sql) }}{% endcall %}
   {{ return(stagewrite_finish_relation(relation)) }}
 {% endmaterialization %}
 
@@ -45,6 +94,6 @@
       {%- endfor -%}
     ) {{ "WHERE false" if not table.rows }}
   {% endset %}
-  {% call statement("main") %}{{ create_table_as(false, relation, query) }}{% endcall %}
+  {% do stagewrite_build_table(relation, query) %}
   {{ return(stagewrite_finish_relation(relation)) }}
 {% endmaterialization %}

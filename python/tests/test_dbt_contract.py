@@ -1,0 +1,311 @@
+"""A setting of dbt is obeyed or refused, and a model is all or nothing. bin/test-dbt runs it."""
+
+import signal
+from contextlib import contextmanager
+
+import pytest
+import yaml
+
+from dbt_project import Project
+from local_cluster import wait_until
+
+JOB_MODEL = (
+    "{{ config(materialized='incremental', job_id=var('day')) }}"
+    " SELECT '{{ var('day') }}' AS day"
+)
+
+
+@pytest.fixture
+def project(cluster, tmp_path):
+    return Project(cluster, tmp_path / "project")
+
+
+def write_incremental(project, name, options, sql):
+    config = f"{{{{ config(materialized='incremental', {options}) }}}}"
+    project.write_model(name, f"{config} {sql}")
+
+
+def write_snapshot(project, sql):
+    project.write_file(
+        "snapshots/history.sql",
+        "{% snapshot history %}{{ config(unique_key='id', strategy='check',"
+        f" check_cols='all', hard_deletes='invalidate') }}}} {sql}{{% endsnapshot %}}",
+    )
+
+
+@contextmanager
+def hold_job(cluster, project, name, command, day):
+    """Start dbt, and yield it and its job on the table `name`, which cannot finish yet."""
+    client = cluster.create_client()
+    table = f"s3://warehouse/{project.schema}/{name}"
+    earlier_ids = set(client.list_job_ids(table))
+    with cluster.pause_worker():
+        process = project.start_dbt(command, day)
+        wait_until(lambda: set(client.list_job_ids(table)) - earlier_ids)
+        (job_id,) = set(client.list_job_ids(table)) - earlier_ids
+        yield process, lambda: client.get_progress(table, job_id)
+
+
+def test_empty_run_uses_no_job_id_and_deletes_no_row(project):
+    write_snapshot(project, "SELECT lane AS id FROM {{ ref('rates') }} AS r")
+    project.run_dbt("build --empty")
+    project.run_dbt("build")
+    lines = project.read_rows("invoice_lines")
+
+    project.run_dbt("build --empty --select events invoice_lines history", "2027-01-02")
+
+    assert project.read_rows("invoice_lines") == lines != []
+    assert project.read_rows("history", "DISTINCT dbt_valid_to") == [(None,)]
+    output = project.run_dbt("run --select events --sample '1 day'", "2027-01-02", 1)
+    assert "--sample would publish" in output
+    project.run_dbt("run --select events", "2027-01-02")
+    assert project.read_rows("events", "count(*)") == [(4,)]
+
+
+def test_seed_keeps_scale_offset_and_digits(project):
+    project.write_file(
+        "seeds/cutoffs.csv",
+        "rate,fee,cutoff,code\n"
+        "1.50,100.00,2027-01-01T10:00:00+02:00,12345678901234567890\n"
+        "2.10,200.00,2027-01-01T10:00:00Z,\n",
+    )
+
+    project.run_dbt("seed --select cutoffs")
+
+    columns = "rate, fee, hour(cutoff::TIMESTAMPTZ), code"
+    assert project.read_rows("cutoffs", columns) == [
+        ("1.50", "100.00", 8, "12345678901234567890"),
+        ("2.10", "200.00", 10, None),
+    ]
+
+
+def test_failed_model_keeps_its_relation(project):
+    failing_value = "(SELECT max(('x' || range)::INTEGER) FROM range(2))"
+    sync_options = "unique_key='id', on_schema_change='sync_all_columns'"
+    table_config = "{{ config(materialized='table') }}"
+    for name in ("m_invalid_view", "m_recursive_view", "m_valid_view"):
+        project.write_model(name, f"{table_config} SELECT 1 AS id")
+    project.write_model("m_table", "SELECT 1 AS id")
+    write_incremental(project, "m_synced", sync_options, "SELECT 1 AS id, 'x' AS old")
+    project.run_dbt("run --select m_*")
+    project.write_model("m_invalid_view", "SELECT misspelled")
+    project.write_model("m_recursive_view", "FROM {{ this }}")
+    project.write_model("m_valid_view", "SELECT 2 AS id")
+    project.write_model("m_table", f"{table_config} SELECT {failing_value} AS id")
+    write_incremental(
+        project, "m_synced", sync_options, f"SELECT {failing_value} AS id"
+    )
+
+    assert "ERROR=4" in project.run_dbt("run --select m_*", expected_status=1)
+
+    for name in ("m_invalid_view", "m_recursive_view", "m_table"):
+        assert project.read_rows(name) == [(1,)]
+    assert project.read_rows("m_valid_view") == [(2,)]
+    assert project.read_rows("m_synced") == [(1, "x")]
+
+
+def test_obeys_predicates_and_keys(project):
+    with (project.directory / "dbt_project.yml").open() as file:
+        settings = yaml.safe_load(file)
+    settings.setdefault("flags", {})["enable_truthy_nulls_equals_macro"] = True
+    project.write_file("dbt_project.yml", yaml.safe_dump(settings))
+    replacement = "incremental_strategy='delete+insert', "
+    both_rows, last_row = [(1, None, 1), (1, None, 2)], [(1, None, 2)]
+    cases = [
+        ("unique_key='id', predicates=['DBT_INTERNAL_DEST.night > 1']", both_rows),
+        ("unique_key=['id', 'region']", last_row),
+        (replacement + "unique_key='id', predicates=['night > 1']", both_rows),
+        (
+            replacement + "unique_key='id', incremental_predicates=['night = 1']",
+            last_row,
+        ),
+        (replacement + "unique_key='concat(id, region)'", last_row),
+        (replacement + "unique_key='region'", last_row),
+    ]
+    sql = "SELECT 1 AS id, NULL::VARCHAR AS region, {{ var('day') }} AS night"
+    for index, (options, _) in enumerate(cases):
+        write_incremental(project, f"m_{index}", options, sql)
+
+    for night in "12":
+        project.run_dbt("run --select m_*", night)
+
+    actual = [project.read_rows(f"m_{index}") for index in range(len(cases))]
+    assert actual == [expected for _, expected in cases]
+
+
+def test_obeys_on_schema_change(project):
+    def write_models(number, extra):
+        for name, options, value in (
+            ("m_retyped", "unique_key='id', on_schema_change='fail'", number),
+            (
+                "m_same",
+                "unique_key='id', on_schema_change='fail'",
+                "{'a': [1::TINYINT]}",
+            ),
+            (
+                "m_widened",
+                "unique_key='id', on_schema_change='sync_all_columns'",
+                number,
+            ),
+            ("m_job_fail", "job_id=var('day'), on_schema_change='fail'", extra),
+            (
+                "m_job_sync",
+                "job_id=var('day'), on_schema_change='sync_all_columns'",
+                extra,
+            ),
+        ):
+            write_incremental(project, name, options, f"SELECT 1 AS id, n: {value}")
+
+    write_models("1::INTEGER", "1, 1 AS old")
+    project.run_dbt("run --select m_*")
+    write_models("3000000000::BIGINT", "2, 2 AS new")
+
+    output = project.run_dbt("run --select m_*", "2027-01-02", expected_status=1)
+
+    assert "ERROR=2" in output
+    assert "have other types" in output
+    assert project.read_rows("m_job_fail") == [(1, 1, 1)]
+    assert project.read_rows("m_widened") == [(1, 3000000000)]
+    assert project.read_rows("m_job_sync") == [(1, 1, None), (1, 2, 2)]
+
+
+def test_obeys_contracts_and_headers(project):
+    def describe_model(name, constraints=()):
+        columns = [
+            {"name": "id", "data_type": "INTEGER", "constraints": list(constraints)},
+            {"name": "fee", "data_type": "INTEGER"},
+        ]
+        return {
+            "name": name,
+            "config": {"contract": {"enforced": True}},
+            "columns": columns,
+        }
+
+    models = [
+        *map(describe_model, ("m_view", "m_job", "m_ordered")),
+        describe_model("m_constrained", [{"type": "not_null"}]),
+    ]
+    project.write_file("models/contracts.yml", yaml.safe_dump({"models": models}))
+    macro = f"{project.schema}.get_fee"
+    project.write_model("m_view", "SELECT 1 AS id")
+    write_incremental(
+        project, "m_job", "job_id='a', on_schema_change='fail'", "SELECT 1 AS id"
+    )
+    project.write_model(
+        "m_constrained", "{{ config(materialized='table') }} SELECT 1 AS id, 2 AS fee"
+    )
+    project.write_model(
+        "m_ordered",
+        f"{{{{ config(materialized='table', sql_header='CREATE MACRO {macro}() AS 2;') }}}}"
+        f" SELECT {macro}() AS fee, 1 AS id",
+    )
+
+    output = project.run_dbt("run --select m_*", expected_status=1)
+
+    assert "ERROR=3" in output
+    assert "not_null constraint of id cannot be enforced" in output
+    assert project.read_rows("m_ordered") == [(1, 2)]
+
+
+def test_cross_database_macros(project):
+    cases = {
+        "dateadd('day', '1 + 2', 'day')": "2027-01-12 00:00:00",
+        "dateadd('quarter', -1, \"'2027-05-31'\")": "2027-02-28 00:00:00",
+        "datediff('day', \"'2027-02-01'\", 'month')": "1",
+        "datediff('day', \"'2027-01-10'\", 'week')": "1",
+        "datediff(\"'2027-01-10'\", \"'2027-01-16'\", 'week')": "0",
+        "datediff(\"'2027-01-09 10:59:00'\", \"'2027-01-09 11:00:00'\", 'hour')": "1",
+        "last_day('day', 'quarter')": "2027-03-31",
+        "date(2027, 1, 9)": "2027-01-09",
+        "safe_cast('port', 'INTEGER')": None,
+        "listagg('port', \"'-'\", 'order by port desc')": "RTM-HAM",
+        "listagg('port', \"'-'\", 'order by port', 1)": "HAM",
+    }
+    source = "(SELECT DATE '2027-01-09' AS day, unnest(['HAM', 'RTM', NULL]) AS port)"
+    items = ", ".join(
+        f"(SELECT DISTINCT ({{{{ dbt.{call} }}}})::VARCHAR FROM {source}) AS c{index}"
+        for index, call in enumerate(cases)
+    )
+    project.write_model("m_values", f"SELECT {items}")
+    project.write_model(
+        "m_spine", "{{ dbt.date_spine('day', \"'2027-01-01'\", \"'2027-01-04'\") }}"
+    )
+
+    project.run_dbt("run --select m_*")
+
+    assert project.read_rows("m_values") == [tuple(cases.values())]
+    assert project.read_rows("m_spine", "day(date_day)") == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "expected_phase"),
+    [(signal.SIGKILL, "STAGED"), (signal.SIGINT, "FAILED")],
+)
+def test_interrupted_append_publishes_nothing(
+    cluster, project, signal_number, expected_phase
+):
+    # A shell's background job ignores SIGINT, and dbt would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    project.write_model("days", JOB_MODEL)
+    project.run_dbt("run --select days", "1")
+
+    with hold_job(cluster, project, "days", "run --select days", "2") as (
+        process,
+        get_job,
+    ):
+        wait_until(lambda: get_job().phase == "RUNNING")
+        # Each poll waits 250 ms, so dbt has then learned of its job.
+        for _ in range(4):
+            get_job()
+        process.send_signal(signal_number)
+        process.communicate(timeout=60)
+    wait_until(lambda: get_job().has_ended)
+
+    assert get_job().phase == expected_phase
+    project.run_dbt("run --select days", "2")
+    assert project.read_rows("days") == [("1",), ("2",)]
+
+
+def test_append_is_refused_after_a_concurrent_build(cluster, project):
+    project.write_model("days", JOB_MODEL)
+    project.run_dbt("run --select days", "1")
+
+    with hold_job(cluster, project, "days", "run --select days", "2") as (process, _):
+        process.send_signal(signal.SIGSTOP)
+    try:
+        project.run_dbt("run --select days --full-refresh", "2")
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+    assert "was built again" in process.communicate(timeout=60)[0]
+    assert project.read_rows("days") == [("2",)]
+
+
+def test_snapshot_commits_only_on_the_version_that_it_read(cluster, project):
+    write_snapshot(project, "SELECT range AS id FROM range({{ var('day') }})")
+    command = "snapshot --select history"
+    project.run_dbt(command, "1")
+
+    with hold_job(cluster, project, "history", command, "2") as (process, _):
+        process.send_signal(signal.SIGSTOP)
+    try:
+        project.run_dbt(command, "2")
+    finally:
+        process.send_signal(signal.SIGCONT)
+    process.communicate(timeout=60)
+
+    assert process.returncode == 1
+    assert project.read_rows("history", "id") == [(0,), (1,)]
+
+
+def test_job_id_appends_to_a_build_of_release_040(project):
+    project.run_sql(
+        f"CREATE TABLE {project.schema}.days WITH ('dbt.build-id' = 'a',"
+        " 'dbt.single-job-build-id' = 'a', 'dbt.build-job-id' = '1') AS SELECT '1' AS day"
+    )
+    project.write_model("days", JOB_MODEL)
+
+    for day in "12":
+        project.run_dbt("run --select days", day)
+
+    assert project.read_rows("days") == [("1",), ("2",)]
