@@ -17,6 +17,7 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.planner.source.InputChanges;
 import dev.stagewrite.query.statement.SqlRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -36,15 +37,17 @@ record PublishedStatements(Environment environment, SqlRequest script) {
                     : found.state());
   }
 
-  /** Returns a job of a statement after {@code number} that was published in {@code table}. */
+  /**
+   * Returns a job of a statement after {@code number} that has begun its commit to {@code table}.
+   */
   Optional<String> findLaterJob(Location table, int number) {
     List<String> jobIds =
         IntStream.rangeClosed(number + 1, script.listStatements().size())
             .mapToObj(script::formatJobId)
             .toList();
-    return JobStateMachine.findStates(openTable(table), jobIds).values().stream()
-        .flatMap(state -> Optional.ofNullable(state.result()).stream())
-        .map(CommitResult::jobId)
+    return JobStateMachine.findStates(openTable(table), jobIds).entrySet().stream()
+        .filter(job -> job.getValue().result() != null || job.getValue().intent() != null)
+        .map(Map.Entry::getKey)
         .findFirst();
   }
 
@@ -59,6 +62,8 @@ record PublishedStatements(Environment environment, SqlRequest script) {
       Location location, int number, Set<Location> writtenTables, boolean refusesChangedInput) {
     JobKey key = new JobKey(location, script.formatJobId(number));
     Table table = openTable(location);
+    // The state stays COMMITTING for a moment after the version is published.
+    findState(location, number);
     StateReconciler reconciler = new StateReconciler(table, key.jobId());
     StateReconciler.Reconciled found = reconciler.reconcileState();
     JobState state = found.observation().map(JobStateMachine.Observation::state).orElse(null);

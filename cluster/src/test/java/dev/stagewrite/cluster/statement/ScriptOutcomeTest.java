@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -212,6 +213,43 @@ class ScriptOutcomeTest extends StatementTestBase {
 
     assertThatThrownBy(() -> runScript(script)).hasMessageContaining("1 to 128");
     assertThat(getTable("long/t").findHead()).isEmpty();
+  }
+
+  /** A job's state becomes COMMITTED only after its client has been answered. */
+  @Test
+  void commitWhoseStateIsNotYetRecordedIsConfirmed() {
+    SqlRequest script =
+        SqlRequest.of(
+            "lagging", "DROP TABLE IF EXISTS lagging.t; CREATE TABLE lagging.t AS SELECT 1 AS a");
+    AtomicBoolean hasCommitted = new AtomicBoolean();
+    ObjectStore store =
+        new InterceptingObjectStore() {
+          @Override
+          protected <T> T intercept(
+              Operation operation, Location location, Function<ObjectStore, T> request) {
+            if (operation == Operation.PUT
+                && hasCommitted.get()
+                && location.uri().endsWith("/state")) {
+              throw StagewriteException.of(ErrorCode.STORE_UNAVAILABLE, "injected");
+            }
+            if (operation == Operation.PUT && location.uri().endsWith("/version-hint.text")) {
+              hasCommitted.set(true);
+            }
+            return request.apply(environment.store());
+          }
+        };
+    try (InProcessCluster failing =
+        new InProcessCluster(
+            environment.withStore(store),
+            WorkerSettings.of("failing", 1, directory.resolve("scratch")))) {
+      failing.getStatements().runScript(SqlSubmission.of(script), state -> {});
+    }
+    assertThat(
+            new PublishedStatements(environment, script)
+                .findLaterJob(getTable("lagging/t").getLocation(), 1))
+        .contains("lagging-2");
+
+    assertThat(runScript(script).job().isAlreadyCommitted()).isTrue();
   }
 
   @Test
