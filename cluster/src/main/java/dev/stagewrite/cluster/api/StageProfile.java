@@ -139,10 +139,15 @@ public record StageProfile(
         Locale.ROOT,
         "%s %d%% of the time %s%s",
         measuredBatchCount == 1 ? "its one batch spent" : "its batches spent",
-        100
-            * longest.getValue()
-            / Math.max(
-                1, batchTimes.fetchMillis + batchTimes.computeMillis + batchTimes.uploadMillis),
+        Math.round(
+            100.0
+                * longest.getValue()
+                / Math.max(
+                    1,
+                    batchTimes.fetchMillis
+                        + batchTimes.waitMillis
+                        + batchTimes.computeMillis
+                        + batchTimes.uploadMillis)),
         longest.getKey(),
         spill);
   }

@@ -25,12 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +88,11 @@ final class JobHistory {
               stages,
               new StagedTotals(
                   stages.stream().mapToInt(StageProgress::stagedBatchCount).sum(), 0, 0, 0),
-              Map.of());
+              profile.stages().stream()
+                  .flatMap(stage -> stage.retryCountsByCause().entrySet().stream())
+                  .collect(
+                      Collectors.toMap(
+                          Map.Entry::getKey, Map.Entry::getValue, Integer::sum, TreeMap::new)));
       JobStatus status =
           new JobStatus(
               profile.result() == null

@@ -8,7 +8,11 @@ public final class NotActiveException extends RuntimeException {
     super(
         "Coordinator "
             + name
-            + (role == Coordinator.Role.STANDBY ? " is a standby" : " cannot reach the store"),
+            + switch (role) {
+              case STARTING -> " has not yet read its lease from the store";
+              case DISCONNECTED -> " cannot reach the store";
+              default -> " is a standby";
+            },
         null,
         false,
         false);

@@ -69,7 +69,9 @@ record OutcomeReader(Environment environment) {
   /** Returns the outcome of the stored job, whichever submission it belongs to. */
   JobProgress readJobOutcome(JobKey key) {
     JobProgress absent = describeAbsence(key);
-    return findState(key).flatMap(state -> findOutcome(absent)).orElse(absent);
+    return findState(key)
+        .flatMap(state -> findOutcome(absent.withPhase(absent.phase(), null)))
+        .orElse(absent);
   }
 
   /**

@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -136,9 +137,13 @@ final class NodeServer implements AutoCloseable {
    * coordinator.
    */
   static void sendFailure(RoutingContext context, Throwable thrown) {
-    Failure failure = Failure.of(thrown);
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    Failure failure =
+        cause instanceof NotActiveException
+            ? new Failure(ErrorCode.FAILURE, String.valueOf(cause.getMessage()))
+            : Failure.of(thrown);
     boolean isRetryable =
-        thrown instanceof NotActiveException || failure.code() == ErrorCode.STORE_UNAVAILABLE;
+        cause instanceof NotActiveException || failure.code() == ErrorCode.STORE_UNAVAILABLE;
     int refusalStatus =
         thrown instanceof UserAccessException || thrown.getCause() instanceof UserAccessException
             ? 403

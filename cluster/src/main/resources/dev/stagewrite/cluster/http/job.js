@@ -130,7 +130,9 @@ function renderProfile(profile) {
   renderStages(profile.stages);
   const slowestBatches = profile.stages.flatMap((stage) => stage.slowestBatches)
     .sort((first, second) => second.durationMillis - first.durationMillis);
-  const batches = [...new Map([...profile.timeline, ...slowestBatches].map((batch) => [batch.batchIndex, batch])).values()];
+  // An attempt can be in both lists, and a batch can have several.
+  const batches = [...new Map([...profile.timeline, ...slowestBatches]
+    .map((batch) => [`${batch.batchIndex} ${batch.startMillis} ${batch.workerName}`, batch])).values()];
   const stagedCount = profile.stages.reduce((sum, stage) => sum + stage.stagedBatchCount, 0);
   setText("sample", profile.timeline.length < stagedCount
     ? `The slowest batches, and a sample of ${numberFormat.format(profile.timeline.length)} of ${numberFormat.format(stagedCount)}.` : "");

@@ -334,4 +334,21 @@ class CoordinatorFailoverTest {
     assertThat(cluster.getTable("result").loadHead().metadata().snapshots()).hasSize(1);
     cluster.assertAllRowsOnce("result", 12);
   }
+
+  @Test
+  void statusKeepsReplayCountsAcrossFailover() {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    cluster.startWorker(2);
+    JobProgress expected =
+        cluster.startJob(new JobSubmission(cluster.createRequest("result", 4), 1, 0)).join();
+    first.getProfile(expected.key());
+
+    first.close();
+    waitUntil(() -> !second.getStatus().jobs().isEmpty());
+
+    assertThat(second.getStatus().jobs().get(0).progress().replayCount())
+        .isPositive()
+        .isEqualTo(expected.replayCount());
+  }
 }

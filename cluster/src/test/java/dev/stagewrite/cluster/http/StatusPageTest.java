@@ -8,6 +8,7 @@ import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.coordinator.Coordinator;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobStateMachine;
@@ -236,5 +237,29 @@ class StatusPageTest {
     } finally {
       outageEnd.complete(null);
     }
+  }
+
+  @Test
+  void profileOfAbortedJobNamesOnlyItsOwnFailure() {
+    assertThatThrownBy(() -> runJob("job", "SELECT (id || 'x')::INT AS id FROM events", true))
+        .hasMessageContaining("Could not convert");
+    new JobStateMachine(cluster.getTable("result"), "job").abortJob("by the test");
+
+    assertThat(fetchProfileFromStandby("job").at("/failure/message").asText())
+        .contains("Could not convert")
+        .doesNotContain("is not running");
+  }
+
+  @Test
+  void inactiveCoordinatorAnswersWithAPlainMessage() {
+    Coordinator active = cluster.startCoordinator("_other", (operation, location) -> {});
+    active.close();
+
+    assertThat(
+            fetchDocument(
+                    2, "/job.json?jobId=job&table=" + cluster.getWarehouse().resolve("result"))
+                .path("message")
+                .asText())
+        .startsWith("Coordinator ");
   }
 }
