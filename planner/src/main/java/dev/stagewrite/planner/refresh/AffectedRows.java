@@ -54,7 +54,8 @@ final class AffectedRows {
     } else if (operator instanceof SetOperation operation) {
       return Skeletons.concatenateBranches(operation, columns, this::findAffected);
     } else if (operator instanceof Join join) {
-      return Operators.concatenateRows(listJoinTerms(join, columns), columns);
+      return Operators.concatenateRows(listJoinTerms(join, columns), columns)
+          .map(skeletons.getBudget()::countOperators);
     }
     Operator input = Operators.getInput(operator);
     return Operators.findGroupKeys(operator)

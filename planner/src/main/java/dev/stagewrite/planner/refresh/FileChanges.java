@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * How the files of an input differ from those that the base version's job pinned. A file with other
@@ -49,6 +50,9 @@ public record FileChanges(
     boolean isIdentical) {
   /** The CSV heads that are read at once, each with a few megabytes of heap. */
   private static final int CONCURRENT_HEAD_COUNT = 16;
+
+  /** The planner reads and verifies the files that an input has lost, if they are this small. */
+  private static final long MAXIMUM_VERIFIED_BYTES = 64_000_000;
 
   /**
    * Compares two states of an input.
@@ -304,18 +308,37 @@ public record FileChanges(
                         Stream.of(file), file.listDeletes().stream().map(InputDelete::toInputFile)))
             .distinct()
             .toList();
+    boolean verifiesContent =
+        files.stream().mapToLong(InputFile::sizeBytes).sum() <= MAXIMUM_VERIFIED_BYTES;
     environment
         .parallelism()
-        .map(files, file -> Optional.of(file).filter(unused -> !isReadable(environment, file)))
+        .map(
+            files,
+            file ->
+                Optional.of(file)
+                    .filter(
+                        unused ->
+                            !isReadable(environment, file)
+                                || (verifiesContent && isDamaged(environment, file))))
         .stream()
         .flatMap(Optional::stream)
         .findFirst()
         .ifPresent(
             file -> {
               throw new FullRunException(
-                  "The rows that input '%s' has lost are unknown, because %s was deleted or overwritten"
+                  "The rows that input '%s' has lost are unknown, because %s was deleted or overwritten, or is damaged"
                       .formatted(current.name(), file.location()));
             });
+  }
+
+  private static boolean isDamaged(Environment environment, InputFile file) {
+    Integer crc32c = file.crc32c();
+    if (crc32c == null) {
+      return false;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(environment.store().readObject(file.location()));
+    return (int) checksum.getValue() != crc32c;
   }
 
   private static boolean isReadable(Environment environment, InputFile file) {

@@ -39,6 +39,10 @@ final class KeyRestrictor {
   }
 
   private Operator restrictRows(Operator operator, KeySet keys, KeyTerm term) {
+    return skeletons.getBudget().countOperators(deriveRestriction(operator, keys, term));
+  }
+
+  private Operator deriveRestriction(Operator operator, KeySet keys, KeyTerm term) {
     if (Operators.isPipeline(operator)) {
       // Above the filters, the join does not hide them from the scan.
       return joinKeys(

@@ -1,5 +1,6 @@
 package dev.stagewrite.planner.refresh;
 
+import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.ColumnPruner;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.Join;
@@ -29,11 +30,16 @@ import java.util.stream.Stream;
 final class Skeletons {
   private final ColumnTypes types;
   private final boolean isUtc;
+  private final PlanningBudget budget = new PlanningBudget();
   private final IdentityHashMap<Operator, Set<String>> traceableColumns = new IdentityHashMap<>();
 
   Skeletons(ColumnTypes types, boolean isUtc) {
     this.types = types;
     this.isUtc = isUtc;
+  }
+
+  PlanningBudget getBudget() {
+    return budget;
   }
 
   boolean isTraceable(Operator operator, String column) {
@@ -98,9 +104,23 @@ final class Skeletons {
               operation, columns, (branch, names) -> Optional.of(buildSkeleton(branch, names)))
           .orElseThrow();
     } else if (operator instanceof Join join) {
-      return buildJoinSkeleton(join, columns);
+      return budget.countOperators(buildJoinSkeleton(join, columns));
     }
     return buildSkeleton(Operators.getInput(operator), columns);
+  }
+
+  /**
+   * Returns the skeleton of one side of an inner join by {@code keys}. It has no duplicates if it
+   * omits an operator or a predicate, because the join could then have far more pairs than {@code
+   * join} has.
+   */
+  private Operator buildSideSkeleton(
+      Join join, boolean isLeft, List<String> columns, List<JoinKey> keys) {
+    Operator side = join.getInput(isLeft);
+    Operator rows = buildSkeleton(side, listSideColumns(join, isLeft, columns, keys));
+    return Operators.isPipeline(side) && join.conditions().isEmpty() && keys.equals(join.keys())
+        ? rows
+        : Aggregate.removeDuplicates(rows);
   }
 
   private Operator buildJoinSkeleton(Join join, List<String> columns) {
@@ -109,8 +129,8 @@ final class Skeletons {
       return buildSkeleton(join.getInput(onlySide.get()), columns);
     }
     List<JoinKey> keys = requireKeys(join);
-    Operator left = buildSkeleton(join.left(), listSideColumns(join, true, columns, keys));
-    Operator right = buildSkeleton(join.right(), listSideColumns(join, false, columns, keys));
+    Operator left = buildSideSkeleton(join, true, columns, keys);
+    Operator right = buildSideSkeleton(join, false, columns, keys);
     List<Operator> terms =
         new ArrayList<>(List.of(Operators.createJoin(JoinType.INNER, left, right, keys)));
     if (join.type().extendsWithNulls(false)) {
