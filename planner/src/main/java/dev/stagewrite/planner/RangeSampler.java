@@ -31,7 +31,12 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
 
   private static final int MAXIMUM_BATCH_COUNT = 4096;
   private static final int KEYS_PER_BATCH = 1024;
-  private static final int MAXIMUM_KEY_BYTES = 128;
+
+  /** A sampled key is cut to the first of these lengths that no other key of its batch shares. */
+  private static final int SHORT_KEY_BYTES = 128;
+
+  private static final int MEDIUM_KEY_BYTES = 512;
+  private static final int MAXIMUM_KEY_BYTES = 16_384;
   private static final int SAMPLED_KEYS_PER_QUANTILE = 16;
 
   /** Every batch loads all quantiles, so only an output that needs more gets more than this. */
@@ -54,11 +59,23 @@ record RangeSampler(StagePlan stage, List<BatchDescription> batches, int firstSt
         .toList();
   }
 
-  /** Each batch returns random keys, each with the number of rows that it represents. */
+  /**
+   * Each batch returns random keys, each with the number of rows that it represents. It returns
+   * fewer of the keys above {@link #MEDIUM_KEY_BYTES}, so that the sample's size stays bounded.
+   */
   StagePlan createSampleStage(ResultRows keyRows, String keySql) {
     String sql =
-        "SELECT unnest(keys)[1:%s], row_count / len(keys) FROM (SELECT min_by(%s, random(), %s) AS keys, count(*) AS row_count FROM %s%s)"
+        """
+        SELECT prefix, weight * greatest(1, octet_length(prefix) / %2$s) FROM (
+          SELECT weight, CASE WHEN count(*) OVER (PARTITION BY sort_key[1:%1$s]) = 1 THEN sort_key[1:%1$s]
+            WHEN count(*) OVER (PARTITION BY sort_key[1:%2$s]) = 1 THEN sort_key[1:%2$s]
+            ELSE sort_key[1:%3$s] END AS prefix
+          FROM (SELECT unnest(keys) AS sort_key, row_count / len(keys) AS weight
+            FROM (SELECT min_by(%4$s, random(), %5$s) AS keys, count(*) AS row_count FROM %6$s%7$s)))
+        WHERE random() * octet_length(prefix) < %2$s"""
             .formatted(
+                SHORT_KEY_BYTES,
+                MEDIUM_KEY_BYTES,
                 MAXIMUM_KEY_BYTES,
                 keySql,
                 KEYS_PER_BATCH,

@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +150,20 @@ class InputSizeTest extends QueryTestBase {
     assertThat(stages).hasSizeGreaterThan(20);
     assertThat(stages.stream().mapToLong(StageDefinition::reservedBatchCount).sum())
         .isLessThan(JobOpener.MAXIMUM_RESERVED_BATCH_COUNT / 2);
+  }
+
+  @Test
+  void manyLargeStagesShareTheReservedBatchIndexes() {
+    SyntheticInput input = new SyntheticInput(4_000, 10, 1_000_000_000, 8_000_000);
+    String medians =
+        IntStream.range(1, 9)
+            .mapToObj(index -> "median(padding + k %% %d) AS m%1$d".formatted(index))
+            .collect(Collectors.joining(", ", "SELECT ", " FROM e"));
+    List<StageDefinition> stages = defineJob(input, createRequest(medians), 4800).stages();
+    assertThat(stages.stream().mapToLong(StageDefinition::reservedBatchCount).sum())
+        .isBetween(
+            JobOpener.MAXIMUM_RESERVED_BATCH_COUNT / 4L,
+            (long) JobOpener.MAXIMUM_RESERVED_BATCH_COUNT);
   }
 
   @Test

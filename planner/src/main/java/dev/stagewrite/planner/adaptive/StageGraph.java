@@ -1,5 +1,6 @@
 package dev.stagewrite.planner.adaptive;
 
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.StageDefinition;
 import dev.stagewrite.exchange.ExchangeSizes;
 import dev.stagewrite.plan.BatchDescription;
@@ -94,7 +95,19 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
     return new StageGraph(plan.withStages(stagePlans), definitions);
   }
 
+  /** If the stages would reserve more indexes than a job has, the largest get larger batches. */
   private static StageGraph defineAdaptiveStages(MergeStages graph) {
+    for (int maximumCount = ExchangeSizer.MAXIMUM_BATCH_COUNT; ; maximumCount /= 2) {
+      StageGraph result = defineAdaptiveStages(graph, maximumCount);
+      long reservedCount =
+          result.stages().stream().mapToLong(StageDefinition::reservedBatchCount).sum();
+      if (reservedCount <= JobOpener.MAXIMUM_RESERVED_BATCH_COUNT || maximumCount == 1) {
+        return result;
+      }
+    }
+  }
+
+  private static StageGraph defineAdaptiveStages(MergeStages graph, int maximumUsableCount) {
     QueryPlan plan = graph.plan();
     MergePolicy policy = new MergePolicy(new ExchangeSizer(plan.sizing()));
     int[] batchCounts = graph.estimateBatchCounts();
@@ -143,7 +156,7 @@ public record StageGraph(QueryPlan plan, List<StageDefinition> stages) {
       nextJoin.ifPresent(join -> dependencies.add(getLastStage(plan, join.buildStage())));
       long usableCount =
           Math.min(
-              ExchangeSizer.MAXIMUM_BATCH_COUNT,
+              maximumUsableCount,
               Math.max(USUAL_RESERVED_COUNT, (long) RESERVATION_MARGIN * batchCounts[index]));
       if (isForHotKeys(plan, index)) {
         usableCount = Math.min(usableCount, hotKeyBatchCount);
