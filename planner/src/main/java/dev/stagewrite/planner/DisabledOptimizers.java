@@ -47,7 +47,12 @@ final class DisabledOptimizers {
       names.add("in_clause");
     }
     // DuckDB estimates one group for each row, and would build its hash table of the rows.
-    if (operators.stream().anyMatch(DisabledOptimizers::joinsRowsToTheirGroups)) {
+    // With swapped sides, a semi or anti join tests its conditions on all pairs of a key.
+    if (operators.stream().anyMatch(DisabledOptimizers::joinsRowsToTheirGroups)
+        || operators.stream()
+            .anyMatch(
+                operator ->
+                    operator instanceof Join join && JoinRewriter.stopsAtFirstMatch(join))) {
       names.add("build_side_probe_side");
     }
     return List.copyOf(names);

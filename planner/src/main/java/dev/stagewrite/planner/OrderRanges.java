@@ -47,8 +47,11 @@ record OrderRanges(
   /** Every slot holds all bounds, and one batch reads the totals of all ranges of a key. */
   static final long MAXIMUM_RANGE_COUNT = 250_000;
 
-  /** A prefix is a valid bound too. This one has 256 bytes. */
-  private static final int MAXIMUM_BOUND_LENGTH = 512;
+  /** A prefix is a valid bound too. This one has 16 KiB, as hexadecimal digits. */
+  private static final int MAXIMUM_BOUND_LENGTH = 32_768;
+
+  /** Longer bounds lower the maximum number of ranges, so that all bounds take the same memory. */
+  private static final long USUAL_BOUND_LENGTH = 512;
 
   static OrderRanges of(PlanningContext context, List<String> keys, List<OrderKey> orders) {
     ExpressionFactory factory = context.factory();
@@ -199,6 +202,15 @@ record OrderRanges(
     samples =
         samples.addOperator(
             new Sort(samples.root(), randomOrder, SAMPLE_COUNT_PER_RANGE * maximumRangeCount, 0));
+    String totalLength = factory.createColumn();
+    Expression runningLength =
+        Expression.of("sum(length(%s)) OVER (ORDER BY %s)", ofColumn(bound), ofColumn(priority));
+    samples =
+        Subplans.filterRows(
+            Subplans.addWindow(samples, List.of(), Map.of(totalLength, runningLength)),
+            Expression.of(
+                "%s <= " + SAMPLE_COUNT_PER_RANGE * MAXIMUM_RANGE_COUNT * USUAL_BOUND_LENGTH,
+                ofColumn(totalLength)));
     Expression step = Expression.of(Integer.toString(SAMPLE_COUNT_PER_RANGE));
     if (minimumWidth > 0) {
       // Steps are powers of two, so that a longer one selects some of the bounds of a shorter one.

@@ -1,7 +1,6 @@
 package dev.stagewrite.planner;
 
 import static dev.stagewrite.sql.relation.Expression.ofColumn;
-import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.sql.relation.Aggregate;
@@ -12,7 +11,6 @@ import dev.stagewrite.sql.relation.Window;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,10 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Divides exact quantiles. {@link RangeWindowPlanner} numbers the values of each group, so that a
- * partial aggregate can select the two that a quantile lies between.
+ * partial aggregate can collect the few beside each quantile.
  */
 final class QuantilePlanner {
   /** A list of up to this many values reproduces the weights of an interpolation. */
@@ -47,6 +48,17 @@ final class QuantilePlanner {
   private final Map<String, Ranking> rankingsBySql = new HashMap<>();
   private final Map<String, AggregateCall> calls = new LinkedHashMap<>();
   private final Map<String, Expression> results = new LinkedHashMap<>();
+
+  /**
+   * The columns that search the fractions for each numbered row, in order of their dependencies.
+   */
+  private final List<Map<String, Expression>> searchSteps = new ArrayList<>();
+
+  private final Map<String, Expression> candidateLists = new LinkedHashMap<>();
+  private final Map<String, Expression> selectedLists = new LinkedHashMap<>();
+
+  /** The columns of a group's count, and of the lists of the values beside its quantiles. */
+  private record Candidates(String count, String numbers, String values) {}
 
   /**
    * The columns of one argument.
@@ -103,9 +115,18 @@ final class QuantilePlanner {
     Subplan numbered =
         new RangeWindowPlanner(context, exchanges)
             .planWindow(new Window(rows.root(), keys, windowCalls, List.of()), rows);
+    for (Map<String, Expression> step : searchSteps) {
+      numbered = Subplans.addColumns(numbered, step);
+    }
     return new AggregatePlanner(factory, exchanges)
         .planReduced(new Aggregate(numbered.root(), keys, calls, List.of()), numbered)
+        .map(groups -> Subplans.addColumns(groups, candidateLists))
+        .map(groups -> Subplans.addColumns(groups, selectedLists))
         .map(groups -> groups.selectColumns(otherColumns, results));
+  }
+
+  static boolean isAmbiguouslyOrdered(SqlType type) {
+    return type.containsType(part -> AMBIGUOUSLY_ORDERED_KINDS.contains(part.getKind()));
   }
 
   private Optional<Expression> rewriteCall(AggregateCall call) {
@@ -113,13 +134,17 @@ final class QuantilePlanner {
       return Optional.empty();
     }
     Expression value = call.maskValue(call.arguments().get(0));
-    if (Subplans.describeValue(context, input, value)
-        .containsType(part -> AMBIGUOUSLY_ORDERED_KINDS.contains(part.getKind()))) {
+    SqlType valueType = Subplans.describeValue(context, input, value);
+    if (isAmbiguouslyOrdered(valueType)) {
       return Optional.empty();
     }
     Ranking ranking = rankValues(value);
     if (call.name().equals("median")) {
-      return Optional.of(interpolateInList(ranking, new BigDecimal("0.5"), "'median'"));
+      List<BigDecimal> half = List.of(new BigDecimal("0.5"));
+      return Optional.of(
+          Expression.of(
+              "%s[1]",
+              interpolateInLists(collectCandidates(ranking, half), half, unused -> "'median'")));
     }
     Expression argument = call.arguments().get(1);
     SqlType type = context.engine().describeQuery("SELECT " + argument.getSql()).get(0).type();
@@ -137,25 +162,20 @@ final class QuantilePlanner {
         fractions.stream().anyMatch(text -> text.startsWith("-"))
             ? reverseRanking(ranking)
             : ranking;
-    List<Expression> items = new ArrayList<>();
-    for (String text : fractions) {
-      BigDecimal fraction = new BigDecimal(text);
-      (call.name().equals("quantile_cont")
-              ? interpolateValues(directed, fraction)
-              : Optional.of(selectDiscreteValue(directed, fraction.abs(), isDecimal)))
-          .ifPresent(items::add);
-    }
-    if (items.isEmpty() || items.size() < fractions.size()) {
+    if (fractions.isEmpty()) {
       return Optional.empty();
     }
-    Expression list =
-        Expression.of(
-            "[" + String.join(", ", Collections.nCopies(items.size(), "%s")) + "]",
-            items.toArray(Expression[]::new));
-    return Optional.of(
-        isList
-            ? Expression.of("CASE WHEN %s > 0 THEN %s END", ofColumn(ranking.groupCount()), list)
-            : items.get(0));
+    List<BigDecimal> signed = fractions.stream().map(BigDecimal::new).toList();
+    Candidates candidates = collectCandidates(directed, signed);
+    return (call.name().equals("quantile_cont")
+            ? interpolateValues(candidates, valueType, signed)
+            : Optional.of(selectDiscreteValues(candidates, signed, isDecimal)))
+        .map(
+            list ->
+                isList
+                    ? Expression.of(
+                        "CASE WHEN %s > 0 THEN %s END", ofColumn(ranking.groupCount()), list)
+                    : Expression.of("%s[1]", list));
   }
 
   private Ranking rankValues(Expression value) {
@@ -183,10 +203,8 @@ final class QuantilePlanner {
   }
 
   private Expression parseCall(String function, Ranking ranking, String frame) {
-    return factory.createExpression(
-        factory.parseExpression(
-            "%s OVER (ORDER BY %s ASC NULLS LAST ROWS %s)"
-                .formatted(function, ranking.value(), frame)));
+    return parseExpression(
+        "%s OVER (ORDER BY %s ASC NULLS LAST ROWS %s)".formatted(function, ranking.value(), frame));
   }
 
   private static Ranking reverseRanking(Ranking ranking) {
@@ -197,71 +215,166 @@ final class QuantilePlanner {
         ranking.groupCount());
   }
 
-  /** Returns the value at a position from 1, which {@code template} computes from the count. */
-  private Expression selectValue(Ranking ranking, String template) {
-    String column = factory.createColumn();
+  /** Collects the values whose position is within 2 of a quantile's, in one aggregate. */
+  private Candidates collectCandidates(Ranking ranking, List<BigDecimal> fractions) {
+    String position = "(" + ranking.number() + " - 0.5::DOUBLE)";
     Expression condition =
-        factory.createExpression(
-            factory.parseExpression(
-                ranking.number() + " = " + template.formatted(ranking.count())));
-    calls.put(column, AggregateCall.of("min", ranking.value()).addFilter(condition));
-    return ofColumn(column);
+        parseExpression(
+            "abs(%s - %s * %s) <= 2"
+                .formatted(
+                    position,
+                    ranking.count(),
+                    findNearestFraction(position, ranking.count(), fractions)));
+    Expression pair =
+        parseExpression("{'number': %s, 'value': %s}".formatted(ranking.number(), ranking.value()));
+    String pairs = factory.createColumn();
+    calls.put(
+        pairs,
+        new AggregateCall(
+            SplitAggregate.UNORDERED_LIST, List.of(pair), false, List.of(), condition, false));
+    String template = "list_transform(%s, lambda _pair: _pair['";
+    return new Candidates(
+        ranking.groupCount(),
+        addColumn(candidateLists, Expression.of(template + "number'])", ofColumn(pairs))),
+        addColumn(candidateLists, Expression.of(template + "value'])", ofColumn(pairs))));
   }
 
-  private Expression selectDiscreteValue(Ranking ranking, BigDecimal fraction, boolean isDecimal) {
-    String literal = fraction.toPlainString();
-    return selectValue(
-        ranking,
-        isDecimal
-            ? "greatest(1, ceil(%1$s::DECIMAL(38, 0) * " + literal + "))"
-            : "greatest(1, %1$s - floor(%1$s - %1$s * '" + literal + "'::DOUBLE))");
+  /** Returns the SQL of the fraction nearest to {@code position / count}, by a binary search. */
+  private String findNearestFraction(String position, String count, List<BigDecimal> fractions) {
+    List<BigDecimal> sorted =
+        new ArrayList<>(fractions.stream().map(BigDecimal::abs).sorted().distinct().toList());
+    while (Integer.bitCount(sorted.size()) > 1) {
+      sorted.add(sorted.get(sorted.size() - 1));
+    }
+    String index = "1";
+    for (int width = sorted.size(), level = 0; width > 1; width /= 2, level++) {
+      List<BigDecimal> doubledMidpoints = new ArrayList<>();
+      for (int middle = width / 2; middle < sorted.size(); middle += width) {
+        doubledMidpoints.add(sorted.get(middle - 1).add(sorted.get(middle)));
+      }
+      if (searchSteps.size() == level) {
+        searchSteps.add(new LinkedHashMap<>());
+      }
+      String step =
+          "2 * %1$s - (2 * %2$s < %3$s * %4$s[%1$s])::INTEGER"
+              .formatted(index, position, count, formatDoubles(doubledMidpoints));
+      index = addColumn(searchSteps.get(level), parseExpression(step));
+    }
+    return formatDoubles(sorted) + "[" + index + "]";
   }
 
-  /** Returns empty if the result could differ from DuckDB's in its last digit. */
-  private Optional<Expression> interpolateValues(Ranking ranking, BigDecimal fraction) {
-    SqlType type =
-        Subplans.describeValue(context, input, requireNonNull(values.get(ranking.value())));
+  private Expression parseExpression(String sql) {
+    return factory.createExpression(factory.parseExpression(sql));
+  }
+
+  private String addColumn(Map<String, Expression> items, Expression value) {
+    String column = factory.createColumn();
+    items.put(column, value);
+    return column;
+  }
+
+  private static String formatList(List<BigDecimal> fractions, Function<BigDecimal, ?> formatter) {
+    return fractions.stream()
+        .map(fraction -> formatter.apply(fraction.abs()).toString())
+        .collect(Collectors.joining(", ", "[", "]"));
+  }
+
+  private static String formatDoubles(List<BigDecimal> fractions) {
+    return "('" + formatList(fractions, BigDecimal::toPlainString) + "'::DOUBLE[])";
+  }
+
+  /**
+   * Returns a list with a value for each {@code _item} of the list {@code itemsSql}. {@code
+   * template} computes its position, from 1, from that item and the count.
+   */
+  private Expression selectValues(Candidates candidates, String itemsSql, String template) {
+    return ofColumn(
+        addColumn(
+            selectedLists,
+            Expression.of(
+                "list_transform(%s, lambda _item: %%2$s[list_position(%%3$s, (%s)::BIGINT)])"
+                    .formatted(itemsSql, template),
+                ofColumn(candidates.count()),
+                ofColumn(candidates.values()),
+                ofColumn(candidates.numbers()))));
+  }
+
+  private Expression selectDiscreteValues(
+      Candidates candidates, List<BigDecimal> fractions, boolean isDecimal) {
+    return isDecimal
+        ? selectValues(
+            candidates,
+            formatList(fractions, BigDecimal::toPlainString),
+            "greatest(1, ceil(%1$s::DECIMAL(38, 0) * _item))")
+        : selectValues(
+            candidates, formatDoubles(fractions), "greatest(1, %1$s - floor(%1$s - %1$s * _item))");
+  }
+
+  /** Returns empty if a result could differ from DuckDB's in its last digit. */
+  private Optional<Expression> interpolateValues(
+      Candidates candidates, SqlType type, List<BigDecimal> fractions) {
     if (type.isInteger() || type.getKind() == SqlType.Kind.DOUBLE) {
-      String index = "((%1$s - 1) * '" + fraction.abs().toPlainString() + "'::DOUBLE)";
-      Expression groupIndex = Expression.of(index, ofColumn(ranking.groupCount()));
+      String items = formatDoubles(fractions);
+      String index = "((%1$s - 1) * _item)";
       return Optional.of(
           Expression.of(
-              "CASE WHEN %3$s = 0 THEN %1$s::DOUBLE ELSE %1$s::DOUBLE * (1 - %3$s) + %2$s::DOUBLE * %3$s END",
-              selectValue(ranking, "1 + floor" + index),
-              selectValue(ranking, "1 + ceil" + index),
-              Expression.of("(%1$s - floor(%1$s))", groupIndex)));
+              "list_transform("
+                  + items
+                  + ", lambda _item, _index: CASE WHEN %3$s = 0 THEN %1$s[_index]::DOUBLE"
+                  + " ELSE %1$s[_index]::DOUBLE * (1 - %3$s) + %2$s[_index]::DOUBLE * %3$s END)",
+              selectValues(candidates, items, "1 + floor" + index),
+              selectValues(candidates, items, "1 + ceil" + index),
+              Expression.of(
+                  "(%1$s - floor(%1$s))", Expression.of(index, ofColumn(candidates.count())))));
     }
     // The weights of a binary fraction are exact, and the query proves the digits of a decimal.
-    BigInteger denominator = getDenominator(fraction);
-    return denominator.compareTo(MAXIMUM_DENOMINATOR) <= 0
-            && (denominator.bitCount() == 1 || type.getKind() == SqlType.Kind.DECIMAL)
+    return fractions.stream()
+            .map(QuantilePlanner::getDenominator)
+            .allMatch(
+                denominator ->
+                    denominator.compareTo(MAXIMUM_DENOMINATOR) <= 0
+                        && (denominator.bitCount() == 1 || type.getKind() == SqlType.Kind.DECIMAL))
         ? Optional.of(
-            interpolateInList(ranking, fraction, "'quantile_cont', " + fraction.toPlainString()))
+            interpolateInLists(
+                candidates, fractions, fraction -> "'quantile_cont', " + fraction.toPlainString()))
         : Optional.empty();
   }
 
   /**
    * Lets DuckDB interpolate any type, in a short list of copies of the two values. Its length has
    * the count's remainder by the fraction's denominator, so their weights stay the same.
+   *
+   * @param formatFunction returns the arguments of {@code list_aggregate} after the list
    */
-  private Expression interpolateInList(Ranking ranking, BigDecimal fraction, String function) {
-    BigInteger denominator = getDenominator(fraction);
-    String scaling =
-        " * %s // %s"
-            .formatted(
-                fraction.abs().multiply(new BigDecimal(denominator)).toBigIntegerExact(),
-                denominator);
-    Expression lastIndex =
-        Expression.of("((%s - 1) %% " + denominator + ")", ofColumn(ranking.groupCount()));
+  private Expression interpolateInLists(
+      Candidates candidates,
+      List<BigDecimal> fractions,
+      Function<BigDecimal, String> formatFunction) {
+    String ratios =
+        formatList(
+            fractions, fraction -> List.of(getNumerator(fraction), getDenominator(fraction)));
+    StringJoiner template = new StringJoiner(", ", "[", "]");
+    for (int index = 0; index < fractions.size(); index++) {
+      BigDecimal fraction = fractions.get(index);
+      template.add(
+          ("list_aggregate(list_transform(generate_series(0, %1$s), lambda _index: CASE WHEN"
+                  + " _index <= %1$s * %2$s // %3$s THEN %%1$s[%4$s] ELSE %%2$s[%4$s] END), %5$s)")
+              .formatted(
+                  "((%3$s - 1) %% " + getDenominator(fraction) + ")",
+                  getNumerator(fraction),
+                  getDenominator(fraction),
+                  index + 1,
+                  formatFunction.apply(fraction)));
+    }
     return Expression.of(
-        "list_aggregate(list_transform(generate_series(0, %3$s), lambda _index: CASE WHEN _index <= %3$s"
-            + scaling
-            + " THEN %1$s ELSE %2$s END), "
-            + function
-            + ")",
-        selectValue(ranking, "1 + (%1$s - 1)" + scaling),
-        selectValue(ranking, "2 + (%1$s - 1)" + scaling),
-        lastIndex);
+        template.toString(),
+        selectValues(candidates, ratios, "1 + (%1$s - 1) * _item[1] // _item[2]"),
+        selectValues(candidates, ratios, "2 + (%1$s - 1) * _item[1] // _item[2]"),
+        ofColumn(candidates.count()));
+  }
+
+  private static BigInteger getNumerator(BigDecimal fraction) {
+    return fraction.abs().multiply(new BigDecimal(getDenominator(fraction))).toBigIntegerExact();
   }
 
   private static BigInteger getDenominator(BigDecimal fraction) {

@@ -287,28 +287,30 @@ final class RangeWindowPlanner {
         List.of(ranges.range()));
   }
 
-  /** Finds the first and last rows of each range by heaps, which cost far less than a sort. */
+  /**
+   * Finds the first and last rows of each range by heaps, which cost far less than a sort. DuckDB
+   * allocates each heap in full, so the keys of a range share one: only its first and last key
+   * continue in other ranges. One row at the other end shows that a key has rows in the range.
+   */
   private Subplan selectBorderRows(OrderRanges ranges, Subplan rows, WindowReach reach) {
-    Expression key = ranges.createSortKey(ranges.listTotalOrder());
+    Expression key = ranges.createRangeKey(ranges.listTotalOrder());
     Map<String, AggregateCall> heaps = new LinkedHashMap<>();
     Map<String, Expression> limits = new LinkedHashMap<>();
     Expression condition = Expression.of("false");
     for (boolean isFirst : List.of(true, false)) {
       long count = isFirst ? reach.followingCount() : reach.precedingCount();
-      if (count > 0) {
-        String heap = factory.createColumn();
-        String limit = factory.createColumn();
-        List<Expression> arguments = List.of(key, Expression.of(Long.toString(count)));
-        heaps.put(
-            heap,
-            new AggregateCall(isFirst ? "min" : "max", arguments, false, List.of(), null, false));
-        limits.put(limit, Expression.of("%s[-1]", ofColumn(heap)));
-        condition =
-            Expression.of(
-                "(%s OR %s " + (isFirst ? "<=" : ">=") + " %s)", condition, key, ofColumn(limit));
-      }
+      String heap = factory.createColumn();
+      String limit = factory.createColumn();
+      List<Expression> arguments = List.of(key, Expression.of(Long.toString(Math.max(1, count))));
+      heaps.put(
+          heap,
+          new AggregateCall(isFirst ? "min" : "max", arguments, false, List.of(), null, false));
+      limits.put(limit, Expression.of("%s[-1]", ofColumn(heap)));
+      condition =
+          Expression.of(
+              "(%s OR %s " + (isFirst ? "<=" : ">=") + " %s)", condition, key, ofColumn(limit));
     }
-    List<String> keys = ranges.listRangeKeys();
+    List<String> keys = List.of(ranges.range());
     Subplan groups =
         rows.addOperator(new Aggregate(rows.root(), keys, heaps, List.of()))
             .selectColumns(keys, limits);

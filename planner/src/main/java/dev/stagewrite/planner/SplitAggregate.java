@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of an aggregate, divided into a partial phase, a merge phase and final expressions. */
 final class SplitAggregate {
+  /**
+   * DuckDB's {@code list}, for a few values whose order nothing reads. The calls of a query have
+   * names in lower case, so they are never taken for this one.
+   */
+  static final String UNORDERED_LIST = "LIST";
+
   /** The functions that merge their own partial results. */
   private static final Set<String> SELF_MERGING_FUNCTIONS =
       Set.of(
@@ -62,7 +68,8 @@ final class SplitAggregate {
                   "skewness",
                   "kurtosis",
                   "kurtosis_pop",
-                  "approx_count_distinct"),
+                  "approx_count_distinct",
+                  UNORDERED_LIST),
           2,
               Set.of(
                   "corr",

@@ -210,16 +210,59 @@ class HotKeyTest {
         1);
   }
 
-  @Test
-  void givesRangesNoSecondPlan() {
-    assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())
-        .noneMatch(stage -> stage.sql().contains("lag(") && stage.hotKeys() != null);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM e a SEMI JOIN e b ON a.hot = b.hot AND b.day <> a.day",
+        "SELECT id FROM e a ANTI JOIN e b ON a.hot = b.hot AND b.amount > a.amount",
+        "SELECT id FROM e a ANTI JOIN e b ON a.hot = b.hot AND b.f <= a.f AND b.s <> a.s",
+        "FROM d SEMI JOIN e ON k = hot AND id + day < n * 200",
+        "SELECT id FROM e a WHERE EXISTS (FROM e b WHERE b.hot = a.hot AND b.id <> a.id)",
+        "SELECT id FROM e a WHERE NOT EXISTS (FROM e b WHERE b.hot = a.hot AND b.s < a.s)",
+        "SELECT id, EXISTS (FROM e b WHERE b.hot = a.hot AND b.id > a.id + a.day) AS m FROM e a"
+      })
+  void listsNoPairsToTestWhetherAMatchExists(String sql) {
+    Job job = runQuery(sql, 1);
+    assertThat(listHotStages(job)).isNotEmpty();
+    assertThat(QueryPlan.of(job).stages())
+        .extracting(StagePlan::sql)
+        .noneMatch(text -> text.contains("TYPE INNER"));
+    assertThat(QueryPlan.of(job).stages())
+        .filteredOn(stage -> stage.sql().matches("(?s).*TYPE (SEMI|ANTI).* ON [^()]* AND \\(.*"))
+        .allMatch(stage -> stage.hints().disabledOptimizers().contains("build_side_probe_side"));
   }
 
-  @Test
-  void keepsBatchesNearTheirMedianSize() {
+  @ParameterizedTest
+  @ValueSource(strings = {"40 PRECEDING AND CURRENT ROW", "CURRENT ROW AND 40 FOLLOWING"})
+  void sharesTheHeapsOfBorderRowsAmongTheKeysOfARange(String frame) {
+    String sql =
+        "SELECT id, sum(id) OVER (PARTITION BY hot ORDER BY id ROWS BETWEEN %s) AS a FROM e";
+    assertThat(QueryPlan.of(runQuery(sql.formatted(frame), 1)).stages())
+        .filteredOn(stage -> stage.sql().contains(", 40)"))
+        .singleElement()
+        .matches(stage -> stage.sql().matches("(?s).* GROUP BY \\w+\\).*"), "has one group key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hot, "})
+  void collectsTheValuesOfAllFractionsInOneAggregate(String keys) {
+    List<Double> fractions =
+        IntStream.rangeClosed(0, 200).mapToObj(index -> index * 37 % 201 / 200.0).toList();
+    String sql =
+        "SELECT %squantile_cont(id, %s) AS a, quantile_disc(amount, %2$s) AS b, quantile_cont(amount * 4, [0.75, 0, 0.25]) AS c FROM e GROUP BY ALL";
+    assertThat(QueryPlan.of(runQuery(sql.formatted(keys, fractions), 1)).stages())
+        .anyMatch(stage -> stage.sql().contains(RangeFunction.NAME))
+        .allMatch(stage -> stage.sql().split("FILTER", -1).length < 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hot", "repeat('x', 300) || hot"})
+  void keepsBatchesNearTheirMedianSize(String key) {
     Job job =
-        runQuery("SELECT id, s, sum(id) OVER (PARTITION BY hot ORDER BY id) AS total FROM e", 1);
+        runQuery(
+            "SELECT id, s, sum(id) OVER (PARTITION BY %s ORDER BY id) AS total FROM e"
+                .formatted(key),
+            1);
     StageDecision last = listHotStages(job).get(listHotStages(job).size() - 1);
     long[] sizes =
         last.listExchangeBatches().stream()
@@ -227,6 +270,27 @@ class HotKeyTest {
             .sorted()
             .toArray();
     assertThat(sizes[sizes.length - 1]).isLessThan(3 * sizes[sizes.length / 2]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, k, n FROM e LEFT JOIN d ON k = hot AND day = 1",
+        "SELECT id, k, n FROM d RIGHT JOIN e ON k = hot AND amount > 0 AND n > day",
+        "SELECT id, k, n FROM d FULL JOIN e ON k = hot AND s < 'b' AND n % 2 = 0",
+        "SELECT id FROM e ANTI JOIN d ON k = hot AND amount > 0",
+        "SELECT id, n FROM e LEFT JOIN (FROM d WHERE k = 7) ON k = hot AND if(hot = 7, '1', 'x')::INTEGER = day"
+      })
+  void makesAConditionOnAPreservedSideAKeyOfTheJoin(String sql) {
+    assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
+        .extracting(StagePlan::sql)
+        .anyMatch(text -> text.matches("(?s).* AND (_\\w+_match) = \\1_key.*"));
+  }
+
+  @Test
+  void givesRangesNoSecondPlan() {
+    assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())
+        .noneMatch(stage -> stage.sql().contains("lag(") && stage.hotKeys() != null);
   }
 
   @Test

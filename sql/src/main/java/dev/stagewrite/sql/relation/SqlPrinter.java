@@ -136,6 +136,21 @@ public final class SqlPrinter {
               : "(SELECT %s FROM %s LEFT JOIN (SELECT *, 1 AS _matched FROM %s) ON %s WHERE coalesce(_matched, 0) = 0)")
           .formatted(String.join(", ", join.left().listColumns()), left, right, condition);
     }
+    for (boolean isLeft : List.of(true, false)) {
+      List<String> terms = listPreservedSideConditions(join, isLeft);
+      if (!terms.isEmpty()) {
+        // As a key, the conditions keep a row that fails them from being paired with each row of
+        // its key. TRY leaves their errors to the rows that have a partner.
+        String name = isLeft ? "_left_match" : "_right_match";
+        String tested =
+            "(SELECT *, coalesce(TRY((%s) IS TRUE), true) AS %s FROM %s)"
+                .formatted(formatConjunction(terms.stream()), name, isLeft ? left : right);
+        String other = "(SELECT *, true AS %s_key FROM %s)".formatted(name, isLeft ? right : left);
+        left = isLeft ? tested : other;
+        right = isLeft ? other : tested;
+        condition += " AND %1$s = %1$s_key".formatted(name);
+      }
+    }
     if (condition.isEmpty() && join.type() == JoinType.INNER) {
       return left + " CROSS JOIN " + right;
     }
@@ -146,6 +161,24 @@ public final class SqlPrinter {
         + right
         + " ON "
         + (condition.isEmpty() ? "true" : condition);
+  }
+
+  /** Returns the conditions on one side of a hash join that DuckDB cannot apply to its input. */
+  private static List<String> listPreservedSideConditions(Join join, boolean isLeft) {
+    if (join.isAsOf()
+        || join.keys().isEmpty()
+        || join.type() == JoinType.MARK
+        || !join.type().needsUnmatchedRows(isLeft)) {
+      return List.of();
+    }
+    return join.conditions().stream()
+        .filter(
+            condition ->
+                !condition.isVolatile()
+                    && !condition.getColumns().isEmpty()
+                    && join.getInput(isLeft).listColumns().containsAll(condition.getColumns()))
+        .map(Expression::getSql)
+        .toList();
   }
 
   /**
