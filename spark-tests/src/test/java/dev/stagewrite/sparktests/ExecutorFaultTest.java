@@ -136,14 +136,14 @@ final class ExecutorFaultTest {
   @Test
   void recoversFromAFetchFailureAfterADeterministicRepartition() {
     writeRows(addFetchFailure(functions.col("id"), "write"));
-    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(1);
+    assertThat(countExecutions()).isEqualTo(1);
     assertAllRowsArePublished();
   }
 
   @Test
   void repeatsTheWriteAfterAFetchFailureInARandomRepartition() {
     writeRows(addFetchFailure(createRandomKey(), "write"));
-    assertThat(countFiles(table.resolve("_jobs"), "plan")).isEqualTo(2);
+    assertThat(countExecutions()).isEqualTo(2);
     assertAllRowsArePublished();
   }
 
@@ -262,6 +262,11 @@ final class ExecutorFaultTest {
 
   private void writeRows(Dataset<Row> rows) {
     createWriter(rows, "append").option("job-id", "nightly").save(table.toString());
+  }
+
+  /** Each execution has a plan, and so has the claim that precedes them. */
+  private long countExecutions() {
+    return countFiles(table.resolve("_jobs"), "plan") - 1;
   }
 
   private void assertAllRowsArePublished() {

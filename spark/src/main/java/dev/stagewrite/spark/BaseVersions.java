@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
@@ -31,6 +32,9 @@ final class BaseVersions {
 
   /** Bounds the effect of a step of the driver's clock to the resolution of S3's clock. */
   private static final long MAXIMUM_INITIALIZATION_MILLIS = 1000;
+
+  private static final long CLOCK_TICK_MILLIS = 1000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private static final String STREAM_ID_PROPERTY = "sql.streaming.queryId";
   private static final Map<SparkContext, BaseVersions> VERSIONS_BY_CONTEXT = new WeakHashMap<>();
@@ -150,13 +154,29 @@ final class BaseVersions {
     return pointerNumber == 1 ? 0 : UNKNOWN_VERSION;
   }
 
-  /** Compares two durations, so that the store's clock need not agree with the driver's. */
+  /**
+   * Compares two durations, so that the store's clock need not agree with the driver's. An age is
+   * most exact just after that clock's tick, so a close comparison is repeated for one tick.
+   */
   private boolean predatesApplication(Table table, Location location) {
-    Duration objectAge = table.getStore().findObjectAge(location).orElse(Duration.ZERO);
     RuntimeMXBean runtime = ManagementFactory.getRuntimeMXBean();
-    // The uptime omits a suspension of the machine, and the wall clock can step back.
-    return objectAge.toMillis() > runtime.getUptime() - startUptimeMillis
-        && objectAge.toMillis()
-            > System.currentTimeMillis() - SparkContext.getOrCreate().startTime();
+    long deadlineMillis = runtime.getUptime() + CLOCK_TICK_MILLIS;
+    while (true) {
+      boolean isLastTry = runtime.getUptime() > deadlineMillis;
+      Duration objectAge = table.getStore().findObjectAge(location).orElse(null);
+      if (objectAge == null) {
+        return false;
+      }
+      // The uptime omits a suspension of the machine, and the wall clock can step back.
+      long marginMillis =
+          objectAge.toMillis()
+              - Math.max(
+                  runtime.getUptime() - startUptimeMillis,
+                  System.currentTimeMillis() - SparkContext.getOrCreate().startTime());
+      if (marginMillis > 0 || marginMillis < -CLOCK_TICK_MILLIS || isLastTry) {
+        return marginMillis > 0;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
   }
 }

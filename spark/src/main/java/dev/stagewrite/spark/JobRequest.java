@@ -125,8 +125,8 @@ record JobRequest(
   }
 
   /**
-   * Returns the result of the ended job. Throws if it was aborted, or had another mode, other
-   * partition fields or other columns.
+   * Returns the result of the ended job. Throws if it was aborted or rolled back, or had another
+   * mode, other partition fields or other columns.
    */
   CommitResult readCommit() {
     String jobId = options.jobId();
@@ -141,6 +141,13 @@ record JobRequest(
       throw StagewriteException.ofInvalidInput(
           "Job '%s' was already committed as version %d, with other options: its mode, partitioning or columns differ, or Spark did not write it. This write published nothing; give it its own job id",
           jobId, result.version());
+    }
+    if (table.loadHead().isRolledBack(result.version())) {
+      throw StagewriteException.of(
+          ErrorCode.JOB_UNDONE,
+          "Job '%s' is ROLLED_BACK: a rollback has undone its version %d. This write published nothing; to publish the rows again, use another job id",
+          jobId,
+          result.version());
     }
     return result;
   }
@@ -163,8 +170,10 @@ record JobRequest(
   /**
    * Opens the job with one batch for each Spark partition, or returns the outcome of an ended job.
    * An unfinished job gets a new plan, which fences its earlier driver.
+   *
+   * @param ownPlanId the plan that this write has opened before, if any; no other is then replaced
    */
-  JobOpener.OpenedJob openJob(int partitionCount, boolean readsTable) {
+  JobOpener.OpenedJob openJob(int partitionCount, boolean readsTable, @Nullable String ownPlanId) {
     Map<String, String> previousOptions =
         new JobStateMachine(table, options.jobId())
             .findState()
@@ -176,7 +185,24 @@ record JobRequest(
             options.jobId(),
             previousOptions,
             getStoredOptions(),
-            head -> defineJob(head, partitionCount, readsTable));
+            head -> {
+              // The opener has read the state on which its write is conditional.
+              checkOwnPlan(ownPlanId);
+              return defineJob(head, partitionCount, readsTable);
+            });
+  }
+
+  private void checkOwnPlan(@Nullable String ownPlanId) {
+    if (ownPlanId != null
+        && new JobStateMachine(table, options.jobId())
+            .findState()
+            .filter(found -> !found.state().planId().equals(ownPlanId))
+            .isPresent()) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "Job '%s' refused: another driver reopened the job after this write had started. This write published nothing",
+          options.jobId());
+    }
   }
 
   /** The job's state keeps the hash of these options, also after its version has expired. */

@@ -44,6 +44,7 @@ final class JobWrite implements BatchWrite {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobWrite.class);
   private static final int COLLECTOR_THREAD_COUNT = 64;
   private final JobRequest request;
+  private final JobClaim claim;
   private final CacheGuard caches;
   private final Instant queryTime;
   private final boolean readsTable;
@@ -63,8 +64,13 @@ final class JobWrite implements BatchWrite {
    * Refuses a write whose scans or base are already out of date. Must run on the query's thread.
    */
   JobWrite(
-      JobRequest request, CacheGuard caches, Instant queryTime, Consumer<CommitResult> onCommit) {
+      JobRequest request,
+      JobClaim claim,
+      CacheGuard caches,
+      Instant queryTime,
+      Consumer<CommitResult> onCommit) {
     this.request = request;
+    this.claim = claim;
     this.caches = caches;
     this.queryTime = queryTime;
     this.onCommit = onCommit;
@@ -76,15 +82,13 @@ final class JobWrite implements BatchWrite {
     if (readsTable || request.mode() == WriteMode.OVERWRITE) {
       request.checkBaseVersion();
     }
+    claim.claimJob(readsTable);
   }
 
   @Override
   public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-    JobOpener.OpenedJob openedJob = request.openJob(info.numPartitions(), readsTable);
-    Job job = openedJob.job();
-    if (job == null) {
-      throw new JobEndedException(jobId);
-    }
+    JobOpener.OpenedJob openedJob = claim.openJob(info.numPartitions(), readsTable);
+    Job job = requireNonNull(openedJob.job());
     AtomicLongArray taskIds = new AtomicLongArray(info.numPartitions());
     runningJob =
         new RunningJob(

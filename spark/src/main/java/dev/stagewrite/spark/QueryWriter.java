@@ -42,6 +42,7 @@ final class QueryWriter {
   private static final String ROLLBACK_FAILURE = "A shuffle map stage with indeterminate output";
 
   private final JobRequest request;
+  private final JobClaim claim;
   private final String jobId;
   private final Dataset<Row> rows;
   private final LogicalPlan query;
@@ -51,6 +52,7 @@ final class QueryWriter {
 
   QueryWriter(JobRequest request, Dataset<Row> rows) {
     this.request = request;
+    this.claim = new JobClaim(request);
     this.jobId = request.options().jobId();
     this.rows = rows;
     this.query = rows.queryExecution().analyzed();
@@ -144,7 +146,7 @@ final class QueryWriter {
       executeQuery(
           queryTime,
           queryTime,
-          caches -> new JobWrite(request, caches, queryTime, this::advanceBase));
+          caches -> new JobWrite(request, claim, caches, queryTime, this::advanceBase));
       return true;
     } catch (Exception e) { // Scala throws the checked SparkException undeclared.
       if (listCauses(e).anyMatch(JobEndedException.class::isInstance)) {

@@ -58,8 +58,9 @@ public interface ObjectStore {
   Optional<ObjectInfo> headObject(Location location);
 
   /**
-   * Returns the time since an object was written, by the store's clock alone. S3 states whole
-   * seconds. Returns empty if the object does not exist, or the store has no clock.
+   * Returns a lower bound of the time since an object was written, by the store's clock alone. S3
+   * states whole seconds, so it can be 2 s too low. Returns empty if the object does not exist, or
+   * the store has no clock.
    */
   default Optional<Duration> findObjectAge(Location location) {
     return Optional.empty();

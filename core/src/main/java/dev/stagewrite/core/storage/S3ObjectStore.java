@@ -124,11 +124,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         (response, body) -> computeAge(name -> getHeader(response, name)));
   }
 
-  /** Returns an object's age from the headers of a response. */
+  /** Returns a lower bound of an object's age. Both headers are truncated to whole seconds. */
   static Duration computeAge(UnaryOperator<String> headerOfName) {
-    return Duration.between(
-        DateUtils.parseStandardDate(headerOfName.apply("Last-Modified")),
-        DateUtils.parseStandardDate(headerOfName.apply("Date")));
+    Duration age =
+        Duration.between(
+                DateUtils.parseStandardDate(headerOfName.apply("Last-Modified")),
+                DateUtils.parseStandardDate(headerOfName.apply("Date")))
+            .minusSeconds(1);
+    return age.isNegative() ? Duration.ZERO : age;
   }
 
   @Override
