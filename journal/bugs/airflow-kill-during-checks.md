@@ -11,7 +11,4 @@ without a commit, because a retry takes a last job that is aborted for an operat
 
 **Cost.** The retry computes the rows again.
 
-**Open.** After SIGKILL no code runs, and the cluster cannot tell a dead client from a disconnected one, whose job must continue.
-
 **Test.** `test_kill_during_checks_publishes_nothing` found a version without the fix.
-`test_job_of_process_that_died_during_commit_publishes_nothing` is expected to fail.

@@ -359,6 +359,45 @@ def test_kill_during_checks_publishes_nothing(
     assert list_row_counts(client, table) == [1]
 
 
+def test_task_that_dies_after_its_commit_request_publishes_nothing(
+    client, table, monkeypatch
+):
+    query = create_query(table, "append", 1)
+    send_submission = client._send_submission
+
+    def stop_after_commit_request(submission):
+        if not submission["shouldCommit"]:
+            return send_submission(submission)
+        send_submission(submission)
+        # Like SIGKILL, this error neither aborts the job nor polls it again.
+        raise stagewrite.StagewriteError("killed")
+
+    with monkeypatch.context() as patch, pytest.raises(stagewrite.StagewriteError):
+        patch.setattr(client, "_send_submission", stop_after_commit_request)
+        publish_query(client, query)
+
+    with pytest.raises(stagewrite.StagewriteError, match="client sent no request"):
+        client.follow_job(table, "day-7")
+    assert list_row_counts(client, table) == []
+    publish_query(client, query)
+    assert list_row_counts(client, table) == [1]
+
+
+def test_task_without_job_id_passes_over_a_refused_id(client, table, monkeypatch):
+    query = create_query(table, "overwrite", 1)
+    first_id = publish_query(client, query).key.job_id
+    get_progress = client.get_progress
+
+    def refuse_first_id(location, job_id):
+        if job_id == first_id:
+            raise stagewrite.InvalidInputError("It belongs to an earlier table")
+        return get_progress(location, job_id)
+
+    monkeypatch.setattr(client, "get_progress", refuse_first_id)
+
+    assert publish_query(client, query).key.job_id == f"{first_id}.attempt-2"
+
+
 @for_each_mode
 def test_publishes_input_that_was_replaced_after_staging(
     cluster, client, table, tmp_path, monkeypatch, mode

@@ -49,6 +49,7 @@ class Query(BaseModel):
     priority: int = 0
     timeout: timedelta | None = None
     maximum_output_size_bytes: int | None = None
+    requires_client: bool = False
 
     def list_input_locations(self) -> dict[str, list[str]]:
         """Return `inputs`, with a list of locations for every name."""
@@ -59,7 +60,13 @@ class Query(BaseModel):
         options = self.model_dump(
             mode="json",
             exclude_none=True,
-            exclude={"inputs", "priority", "timeout", "maximum_output_size_bytes"},
+            exclude={
+                "inputs",
+                "priority",
+                "timeout",
+                "maximum_output_size_bytes",
+                "requires_client",
+            },
         )
         return {
             "query": {
@@ -74,5 +81,6 @@ class Query(BaseModel):
                 if self.timeout is None
                 else self.timeout // timedelta(milliseconds=1),
                 "maximumOutputSizeBytes": self.maximum_output_size_bytes,
+                **({"requiresClient": True} if self.requires_client else {}),
             },
         }

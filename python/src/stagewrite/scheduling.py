@@ -10,6 +10,7 @@ import itertools
 import json
 import re
 import threading
+import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -60,8 +61,7 @@ def publish_task(
         first_id = job_id if is_plain else _derive_job_id([job_id])
     write = _Write(client, query, attempt, is_published_once=job_id is not None)
     later_ids = (f"{first_id}.attempt-{number}" for number in itertools.count(2))
-    # The cluster normalizes the table's location.
-    key = client.get_progress(query.table, first_id).key
+    key = JobKey(table=write.locate_table(), job_id=first_id)
     with _WRITE_LOCKS.setdefault(key, threading.Lock()):
         progress = write.try_job_id(first_id)
         while progress is None:
@@ -99,9 +99,21 @@ class _Write:
     attempt: TaskAttempt
     is_published_once: bool
 
+    def locate_table(self) -> str:
+        """Return the table's location, as the cluster normalizes it."""
+        return self.client.get_progress(self.query.table, uuid.uuid4().hex).key.table
+
     def try_job_id(self, job_id: str) -> JobProgress | None:
         """Return the write's outcome, or None if `job_id` has ended without it."""
-        if self._await_phase_end(job_id, "PLANNING").result is None:
+        try:
+            progress = self._await_phase_end(job_id, "PLANNING")
+        except InvalidInputError:
+            if self.is_published_once:
+                raise
+            # If only this id is refused, it has ended, as in a dropped catalog table.
+            self.locate_table()
+            return None
+        if progress.result is None:
             comparison = self.client.compare_job(self.query, job_id)
             if comparison.status is None:
                 if self.is_published_once:
@@ -151,7 +163,7 @@ class _Write:
         except StagewriteError:
             raise
         except BaseException as error:  # Airflow's timeout is no Exception.
-            # Only an abort cancels a requested commit.
+            # Unlike a client that stops polling, an abort tells the outcome.
             outcome = self.client.abort_job(self.query.table, job_id)
             if outcome.result is not None and isinstance(error, InterruptedError):
                 return outcome
@@ -160,7 +172,7 @@ class _Write:
     def _commit_job(self, job_id: str) -> JobProgress:
         request_commit = partial(
             self.client.run_job,
-            self.query,
+            self.query.model_copy(update={"requires_client": True}),
             job_id,
             show_progress=False,
             on_progress=self._check_kill_event,

@@ -1,5 +1,8 @@
 package dev.stagewrite.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.StagewriteException;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeoutMillis counted from the submission
  * @param maximumOutputSizeBytes the size of the data files and the exchange data together
+ * @param requiresClient whether the job commits only if a client polls it after its checks. It
+ *     otherwise stays open
  */
-public record JobLimits(@Nullable Long timeoutMillis, @Nullable Long maximumOutputSizeBytes) {
+public record JobLimits(
+    @Nullable Long timeoutMillis,
+    @Nullable Long maximumOutputSizeBytes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean requiresClient) {
   /** No limit of its own. */
   public static final JobLimits NONE = new JobLimits(null, null);
 
@@ -24,10 +33,16 @@ public record JobLimits(@Nullable Long timeoutMillis, @Nullable Long maximumOutp
     }
   }
 
+  /** Creates the limits of a job that commits without its client. */
+  public JobLimits(@Nullable Long timeoutMillis, @Nullable Long maximumOutputSizeBytes) {
+    this(timeoutMillis, maximumOutputSizeBytes, false);
+  }
+
   /** Returns a copy in which each null component has the value of {@code defaults}. */
   public JobLimits withDefaults(JobLimits defaults) {
     return new JobLimits(
         timeoutMillis != null ? timeoutMillis : defaults.timeoutMillis,
-        maximumOutputSizeBytes != null ? maximumOutputSizeBytes : defaults.maximumOutputSizeBytes);
+        maximumOutputSizeBytes != null ? maximumOutputSizeBytes : defaults.maximumOutputSizeBytes,
+        requiresClient);
   }
 }

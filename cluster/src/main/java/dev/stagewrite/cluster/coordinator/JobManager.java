@@ -285,8 +285,13 @@ final class JobManager implements JobService {
         ? awaitJobOutcome(key.toJobKey())
         : submissions
             .findJob(key)
-            .map(this::awaitOwnOutcome)
+            .map(this::answerPoll)
             .orElseGet(() -> outcomes.describeUnknownSubmission(key));
+  }
+
+  private JobProgress answerPoll(ManagedJob job) {
+    job.recordClientPoll();
+    return awaitOwnOutcome(job);
   }
 
   /** Answers a client that submitted {@code job}, or attached to it. */

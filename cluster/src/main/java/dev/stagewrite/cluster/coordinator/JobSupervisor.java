@@ -4,6 +4,7 @@ import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
@@ -26,6 +27,9 @@ final class JobSupervisor implements StageTracker.Owner {
 
   /** Counts only restarts without progress, and exceeds what one series of lost workers causes. */
   private static final int RELOAD_LIMIT = 10;
+
+  /** A client polls four times a second. */
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(10);
 
   private final TermContext context;
   private final ManagedJob job;
@@ -202,6 +206,9 @@ final class JobSupervisor implements StageTracker.Owner {
             new CheckJobs(
                 context, job.getEntry(), current.job.getPlan().rights(), () -> !isUsing(current)),
             () -> !isUsing(current));
+    if (job.getEntry().limits().requiresClient()) {
+      current.committer.setPrecondition(this::checkClient);
+    }
     Runnable commit =
         () -> {
           if (abortIfOverLimit(current) || stopIfRightsRevoked(current)) {
@@ -225,6 +232,16 @@ final class JobSupervisor implements StageTracker.Owner {
         };
     // The caller may be one of the planner or loader threads, which a check's own job needs.
     context.runAsync(() -> current.runStep(commit));
+  }
+
+  private void checkClient() {
+    if (!job.awaitClientPoll(CLIENT_TIMEOUT)) {
+      throw StagewriteException.of(
+          ErrorCode.FAILURE,
+          "Job '%s' was not committed, because its client sent no request for %d s. Repeat the submission to commit it",
+          key.jobId(),
+          CLIENT_TIMEOUT.toSeconds());
+    }
   }
 
   private void announceResult(StageTracker current, CommitResult result, long commitStartNanos) {

@@ -37,6 +37,7 @@ final class ManagedJob {
   private final CountDownLatch endLatch = new CountDownLatch(1);
   private final AtomicInteger zombieWriteCount = new AtomicInteger();
 
+  private volatile CountDownLatch clientPoll = new CountDownLatch(0);
   private volatile LifecycleState state;
   private volatile JobEntry entry;
 
@@ -245,6 +246,18 @@ final class ManagedJob {
 
   void countZombieWrite() {
     zombieWriteCount.incrementAndGet();
+  }
+
+  void recordClientPoll() {
+    clientPoll.countDown();
+  }
+
+  /** Returns whether a client of a submission starts a poll within {@code timeout}. */
+  boolean awaitClientPoll(Duration timeout) {
+    CountDownLatch nextPoll = new CountDownLatch(1);
+    clientPoll = nextPoll;
+    context.tasks().awaitLatch(nextPoll, timeout);
+    return nextPoll.getCount() == 0;
   }
 
   JobProgress awaitProgress(Duration timeout) {

@@ -60,6 +60,7 @@ public final class Committer {
 
   private volatile String commitPhases = "";
   private volatile boolean isCancelled;
+  private volatile Runnable precondition = () -> {};
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -213,6 +214,13 @@ public final class Committer {
     writer.setContentDigest(digest);
   }
 
+  /**
+   * Runs {@code action} after the checks and before each intent. It throws to refuse the commit.
+   */
+  public void setPrecondition(Runnable action) {
+    precondition = action;
+  }
+
   /** Makes every commit of this committer fail that has not yet begun to store its intent. */
   public void cancelCommit() {
     isCancelled = true;
@@ -317,6 +325,7 @@ public final class Committer {
         }
         continue;
       }
+      precondition.run();
       if (isCancelled) {
         throw StagewriteException.of(
             ErrorCode.FAILURE, "Commit of job '%s' was cancelled", job.getId());
