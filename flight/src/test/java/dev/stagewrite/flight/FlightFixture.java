@@ -50,6 +50,7 @@ final class FlightFixture implements AutoCloseable {
             ClusterFixture.READ_TOKEN,
             certificate,
             privateKey);
+    coordinator.setRightsCheck(users::grantsRights);
     FlightSqlServer server =
         new FlightSqlServer(
             settings,

@@ -68,7 +68,7 @@ public final class UserDirectory {
   }
 
   /** Returns whether the user of {@code rights} is listed, and has all of them. */
-  boolean grantsRights(UserRights rights) {
+  public boolean grantsRights(UserRights rights) {
     return usersByTokenHash.values().stream().anyMatch(current -> current.includes(rights));
   }
 
