@@ -270,6 +270,7 @@ class HotKeyTest {
             .sorted()
             .toArray();
     assertThat(sizes[sizes.length - 1]).isLessThan(3 * sizes[sizes.length / 2]);
+    assertThat(sizes).hasSizeGreaterThan(2);
   }
 
   @ParameterizedTest
@@ -285,6 +286,15 @@ class HotKeyTest {
     assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
         .extracting(StagePlan::sql)
         .anyMatch(text -> text.matches("(?s).* AND (_\\w+_match) = \\1_key.*"));
+  }
+
+  @Test
+  void keepsTheInnerJoinOfAnExistsWithFewOuterRows() {
+    String sql =
+        "SELECT k FROM d WHERE n = 1 AND k % 7 = 0 AND EXISTS (FROM e WHERE hot = k AND day <> n)";
+    assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
+        .extracting(StagePlan::sql)
+        .anyMatch(text -> text.contains("TYPE INNER"));
   }
 
   @Test

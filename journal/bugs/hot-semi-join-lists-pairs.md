@@ -1,0 +1,20 @@
+# Semi joins and EXISTS listed all pairs of a hot key
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** `SEMI JOIN` or `EXISTS` with an equality and `<>` over 5 million rows was still running after 60 s.
+- **Cause:** The plan for hot keys found the matches with an inner join. So does DuckDB's plan of a correlated `EXISTS` without `deliminator`.
+- **Fix:** With one inequality of two columns, the hot plan reduces the right side to each key's least and greatest value. For other conditions its
+  batches run a semi join, without swapping its sides. `JoinRewriter` turns an inner join that only tells which values exist into a semi join.
+  Doing that always made TPC-H 21 use 7% more processor time, because its few outer rows were no longer broadcast. So the inner join stays if the
+  outer rows are estimated at under an eighth of the others; it then tests all pairs of a key. TPC-H 21 has its earlier stages again. TPC-H 20 has two
+  stages fewer (1.4 to 1.7 s, against 1.5 to 1.7 s at scale factor 2), and the other 20 queries have the same SQL in every stage.
+- **Still open:** With other conditions and a key that is hot on both sides, every batch builds a table of the whole right side. 22 million such rows did not fit.
+- **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `keepsTheInnerJoinOfAnExistsWithFewOuterRows`.
+
+Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.
+
+| Seconds | 5M rows | 50M rows | 5M, hot key | 50M, hot key |
+|---|---|---|---|---|
+| `SEMI JOIN`, one `<>` | 5.5 | 8.4 | 3.7 | 14.4 |
+| `EXISTS`, one `<>` | 6.9 | 12.5 | 5.3 | 21.3 |
+| `ANTI JOIN`, two `<>` | 1.9 | not run | 3.9 | over 100 |

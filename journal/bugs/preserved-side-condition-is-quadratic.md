@@ -1,0 +1,14 @@
+# A condition on the source of a MERGE was tested for each pair
+
+- **Found by:** It was a known issue of release 0.4.0.
+- **Symptom:** A `MERGE` with a million rows of one key on each side, and a condition on its source in `ON`, did not end. So did such outer and anti joins.
+- **Cause:** DuckDB cannot filter a preserved side, so it tests the condition after pairing the rows.
+- **Fix:** A stage's SQL also makes the condition a key of the hash join. It is under `TRY`, so a row without a partner raises no new error. Cost: the
+  condition is evaluated once more for each row. A key that is hot on both sides still needs the memory for one of them in every batch.
+- **Test:** `HotKeyTest.makesAConditionOnAPreservedSideAKeyOfTheJoin`.
+
+Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.
+
+| Seconds | 5M rows | 50M rows | 5M, hot key | 50M, hot key |
+|---|---|---|---|---|
+| `LEFT JOIN` of a table with itself | 9.5 | 18.0 | 11.5 | over 60 |
