@@ -298,6 +298,18 @@ class HotKeyTest {
   }
 
   @Test
+  void evaluatesOnlyValidCastsInTheKeyOfAPreservedSide() {
+    String sql =
+        "SELECT id, n FROM e LEFT JOIN (FROM d WHERE k = 7) ON k = hot AND if(hot = 7, '1', 'x')::INTEGER = day AND sqrt(8 - hot) > 0";
+    assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
+        .extracting(StagePlan::sql)
+        .filteredOn(text -> text.contains("TRY("))
+        .isNotEmpty()
+        .allMatch(text -> text.contains("TRY((CASE WHEN TRY_CAST("))
+        .noneMatch(text -> text.matches("(?s).*TRY\\(((?!IS TRUE\\), true).)*sqrt.*"));
+  }
+
+  @Test
   void givesRangesNoSecondPlan() {
     assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())
         .noneMatch(stage -> stage.sql().contains("lag(") && stage.hotKeys() != null);

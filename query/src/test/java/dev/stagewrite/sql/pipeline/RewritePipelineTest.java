@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the properties that every rule has, on the cases in this package's resources. */
@@ -111,9 +112,35 @@ class RewritePipelineTest {
         IntStream.range(2, 1200).mapToObj(String::valueOf).collect(Collectors.joining(", "));
     returnsExpectedRows("long_in_lists", "SELECT id FROM t WHERE id IN (" + items + ")", "2");
     returnsExpectedRows("long_in_lists", "SELECT id FROM t WHERE id NOT IN (" + items + ")", "1");
-    String conditionalSql =
-        "SELECT v FROM (VALUES ('2'), ('a')) x(v) WHERE CASE WHEN v < 'a' THEN v::INTEGER IN (%s) END";
-    assertThat(queryRows(rewriteSql(conditionalSql.formatted(items)))).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      CASE WHEN v < 'a' THEN v::INTEGER IN (?) END                          | 2       | 1
+      CASE WHEN v >= 'a' THEN false ELSE v::INTEGER NOT IN (?) END          | 1       | 1
+      CASE WHEN v = 'a' THEN false WHEN v::INTEGER IN (?) THEN true END     | 2       | 1
+      if(v < 'a', v::INTEGER IN (?), false)                                 | 2       | 1
+      v = 'a' OR v::INTEGER IN (?)                                          | 2 a     | 1
+      v IS NULL OR (v < 'a' AND v::INTEGER IN (?))                          | 2 null  | 1
+      coalesce(nullif(v = 'a', false), v::INTEGER IN (?))                   | 2 a     | 1
+      (v = 'a' OR v::INTEGER IN (?)) IS NULL                                | null    | 1
+      length(v) IN (?) OR TRY_CAST(lower(v) AS INTEGER) IN (?)              | 2       | 2
+      CASE WHEN v IN (SELECT '2') THEN v::INTEGER IN (?) END                | 2       | 0
+      """)
+  void shortensConditionalInLists(String condition, String expectedValues, int expectedListCount) {
+    String items =
+        IntStream.range(2, 1200).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+    String sql =
+        rewriteSql(
+            "SELECT string_agg(coalesce(v, 'null'), ' ' ORDER BY v) FROM (VALUES ('1'), ('2'), ('a'), (NULL)) x(v) WHERE "
+                + condition.replace("?", items));
+
+    assertThat(sql.split("json_each", -1)).hasSize(expectedListCount + 1);
+    assertThat(queryRows(sql)).isEqualTo(expectedValues);
   }
 
   @ParameterizedTest

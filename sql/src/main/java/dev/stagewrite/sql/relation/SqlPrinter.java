@@ -1,6 +1,11 @@
 package dev.stagewrite.sql.relation;
 
 import dev.stagewrite.engine.Sql;
+import dev.stagewrite.sql.analysis.ExpressionFailures;
+import dev.stagewrite.sql.statement.SqlLexer;
+import dev.stagewrite.sql.statement.Token;
+import dev.stagewrite.sql.statement.TokenReader;
+import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
 import java.util.LinkedHashMap;
@@ -140,11 +145,14 @@ public final class SqlPrinter {
       List<String> terms = listPreservedSideConditions(join, isLeft);
       if (!terms.isEmpty()) {
         // As a key, the conditions keep a row that fails them from being paired with each row of
-        // its key. TRY leaves their errors to the rows that have a partner.
+        // its key. A row whose test fails is paired, so only a row with a partner raises the error.
         String name = isLeft ? "_left_match" : "_right_match";
         String tested =
             "(SELECT *, coalesce(TRY((%s) IS TRUE), true) AS %s FROM %s)"
-                .formatted(formatConjunction(terms.stream()), name, isLeft ? left : right);
+                .formatted(
+                    formatConjunction(terms.stream().map(SqlPrinter::guardCasts)),
+                    name,
+                    isLeft ? left : right);
         String other = "(SELECT *, true AS %s_key FROM %s)".formatted(name, isLeft ? right : left);
         left = isLeft ? tested : other;
         right = isLeft ? other : tested;
@@ -163,7 +171,27 @@ public final class SqlPrinter {
         + (condition.isEmpty() ? "true" : condition);
   }
 
-  /** Returns the conditions on one side of a hash join that DuckDB cannot apply to its input. */
+  /** Returns {@code condition}, changed to be true for a row for which one of its casts fails. */
+  private static String guardCasts(String condition) {
+    List<Token> tokens = SqlLexer.listTokens(condition);
+    StringBuilder branches = new StringBuilder();
+    // In reverse order, each cast is tested after those in its operand.
+    for (int index = tokens.size() - 2; index >= 0; index--) {
+      if (tokens.get(index).matches("CAST") && tokens.get(index + 1).matches("(")) {
+        TokenReader cast =
+            new TokenReader(condition.substring(tokens.get(index).end())).readParentheses();
+        branches.append(
+            " WHEN TRY_CAST(%1$s %2$s) IS NULL AND (%1$s) IS NOT NULL THEN true"
+                .formatted(cast.readUntil("AS").readText(), cast.readText()));
+      }
+    }
+    return branches.isEmpty() ? condition : "CASE" + branches + " ELSE " + condition + " END";
+  }
+
+  /**
+   * Returns the conditions on one side of a hash join that DuckDB cannot apply to its input. It
+   * omits those that can fail outside a cast, because TRY throws an exception for each failing row.
+   */
   private static List<String> listPreservedSideConditions(Join join, boolean isLeft) {
     if (join.isAsOf()
         || join.keys().isEmpty()
@@ -174,7 +202,10 @@ public final class SqlPrinter {
     return join.conditions().stream()
         .filter(
             condition ->
-                !condition.isVolatile()
+                condition
+                        .findTree(SqlExpression.class)
+                        .filter(tree -> !ExpressionFailures.canFailOutsideCasts(tree))
+                        .isPresent()
                     && !condition.getColumns().isEmpty()
                     && join.getInput(isLeft).listColumns().containsAll(condition.getColumns()))
         .map(Expression::getSql)

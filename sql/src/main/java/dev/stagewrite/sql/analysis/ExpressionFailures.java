@@ -1,0 +1,65 @@
+package dev.stagewrite.sql.analysis;
+
+import dev.stagewrite.sql.syntax.OperationType;
+import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlExpression.Between;
+import dev.stagewrite.sql.syntax.SqlExpression.Call;
+import dev.stagewrite.sql.syntax.SqlExpression.Case;
+import dev.stagewrite.sql.syntax.SqlExpression.Cast;
+import dev.stagewrite.sql.syntax.SqlExpression.Collate;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
+import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
+import dev.stagewrite.sql.syntax.SqlExpression.Literal;
+import dev.stagewrite.sql.syntax.SqlExpression.Operation;
+import dev.stagewrite.sql.syntax.SqlNode;
+import java.util.Set;
+
+/** Decides whether a row's values can make an expression fail. An unlisted function can fail. */
+public final class ExpressionFailures {
+  /** The functions that accept all values of their argument types. */
+  private static final Set<String> TOTAL_FUNCTIONS =
+      Set.of(
+          ("|| concat concat_ws lower lcase upper ucase trim ltrim rtrim replace reverse length len strlen md5 hash "
+                  + "contains prefix suffix starts_with ends_with ~~ !~~ ~~* !~~* if nullif least greatest "
+                  + "isnan isinf isfinite year quarter month day struct_extract")
+              .split(" ", -1));
+
+  /** The functions that accept all values of their first argument, if the others are valid. */
+  private static final Set<String> FIRST_ARGUMENT_TOTAL_FUNCTIONS =
+      Set.of(
+          "% left right substr substring split_part regexp_matches regexp_full_match regexp_extract regexp_replace"
+              .split(" ", -1));
+
+  private ExpressionFailures() {}
+
+  /** Returns whether {@code expression} can fail for some rows. Implicit casts are not examined. */
+  public static boolean canFail(SqlExpression expression) {
+    return canFailOutsideCasts(expression)
+        || expression.hasNode(Cast.class, cast -> !cast.isTry() && Expressions.readsColumn(cast));
+  }
+
+  /** Returns whether {@code expression} can fail for a row for which all its casts succeed. */
+  public static boolean canFailOutsideCasts(SqlExpression expression) {
+    return expression.hasNode(SqlNode.class, node -> !(node instanceof Cast) && !isTotal(node));
+  }
+
+  private static boolean isTotal(SqlNode node) {
+    if (node instanceof Call call) {
+      return TOTAL_FUNCTIONS.contains(call.getName())
+          || (FIRST_ARGUMENT_TOTAL_FUNCTIONS.contains(call.getName())
+              && call.listOperands().stream().skip(1).noneMatch(Expressions::readsColumn));
+    }
+    if (node instanceof Operation operation) {
+      // A subscript or an arrow can parse its operand as JSON.
+      return operation.type() != OperationType.ARRAY_EXTRACT
+          && operation.type() != OperationType.ARRAY_SLICE
+          && operation.type() != OperationType.ARROW;
+    }
+    return node instanceof ColumnReference
+        || node instanceof Literal
+        || node instanceof Comparison
+        || node instanceof Between
+        || node instanceof Case
+        || node instanceof Collate;
+  }
+}
