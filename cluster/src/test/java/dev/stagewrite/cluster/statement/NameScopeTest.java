@@ -19,6 +19,7 @@ class NameScopeTest extends StatementTestBase {
         CREATE TABLE s.orders AS FROM (VALUES (1), (2), (3)) v(id);
         CREATE TABLE s.events AS SELECT {'id': 2} AS orders;
         CREATE TABLE s.rates AS FROM (VALUES (1, 10), (1, 11), (2, 20), (2, 21)) v(cust, rate);
+        CREATE VIEW s.structs AS SELECT {'id': 2} AS orders;
         CREATE MACRO tax(net) AS net * 19;
         CREATE MACRO same(x) AS x;
         CREATE MACRO one() AS 1;
@@ -38,6 +39,11 @@ class NameScopeTest extends StatementTestBase {
       DELETE FROM w.orders WHERE id IN (SELECT id FROM w.orders ANTI JOIN raw.orders orders USING (id))   | [[1], [2]]
       DELETE FROM w.orders USING raw.orders WHERE w.orders.id = raw.orders.id                             | [[3]]
       DELETE FROM w.orders WHERE EXISTS (FROM s.events e WHERE e.orders.id = w.orders.id)                 | [[1], [3]]
+      DELETE FROM w.orders WHERE EXISTS (FROM (SELECT {'id': 2} AS orders) WHERE w.orders.id = 2)         | [[1], [3]]
+      DELETE FROM w.orders WHERE EXISTS (FROM (SELECT {'id': 2}) v(orders) WHERE w.orders.id = 2)         | [[1], [3]]
+      DELETE FROM w.orders WHERE EXISTS (FROM (SELECT unnest({'orders': {'id': 2}})) WHERE w.orders.id = 2) | [[1], [3]]
+      DELETE FROM w.orders WHERE EXISTS (FROM s.structs WHERE w.orders.id = 2)                            | [[1], [3]]
+      UPDATE w.orders SET id = orders.id + 10 WHERE EXISTS (FROM s.rates WHERE cust = w.orders.id)        | [[3], [11], [12]]
       DELETE FROM w.orders WHERE id NOT IN (SELECT id FROM s.latest)                                      | [[1], [2]]
       DELETE FROM w.orders o USING (?) s WHERE s.id = o.id                                                | [[3]]
       UPDATE w.orders o SET id = s.rate FROM (?) s WHERE s.id = o.id                                      | [[3], [11], [21]]
@@ -61,6 +67,13 @@ class NameScopeTest extends StatementTestBase {
       SELECT id FROM s.orders WHERE EXISTS (FROM raw.orders WHERE s.orders.id = raw.orders.id + 2) | [[3]]
       SELECT "tax(id)", "(one() + 1)" FROM (SELECT tax(id), one() + 1 FROM s.orders WHERE id = 1)  | [[19, 2]]
       SELECT id.tax(), o.id.plus(2), (id + 1).tax(), abs(id).tax().plus(1) FROM s.orders o WHERE id = 1 | [[19, 3, 38, 20]]
+      FROM (SELECT 2 AS page, 7 AS "offset") e SELECT tax(page) + e.offset + 1                     | [[46]]
+      FROM s.orders ANTI JOIN raw.orders r ON r.id = orders.id + 1 SEMI JOIN raw.orders r ON r.id = orders.id | [[2]]
+      FROM s.orders ANTI JOIN s.rates ON rates.cust = id + 1 ANTI JOIN s.rates ON rates.cust = id  | [[3]]
+      FROM s.orders SEMI JOIN (s.rates SEMI JOIN raw.orders orders ON orders.id = cust + 1) ON id = cust | [[1]]
+      SELECT to_json(orders)::VARCHAR FROM s.orders WHERE EXISTS (FROM s.rates WHERE rate = s.orders.id + 10) | [[{"id":1}]]
+      SELECT "(orders.id + 1)" FROM (SELECT s.orders.id + 1 FROM s.orders WHERE EXISTS (FROM s.rates WHERE rate = s.orders.id + 10)) | [[2]]
+      SELECT s.orders.id FROM s.orders WHERE orders.id = 3 UNION ALL SELECT 0 ORDER BY s.orders.id | [[0], [3]]
       SELECT 1 NOT IN (same((SELECT id FROM s.orders WHERE id > 5)))                               | [[null]]
       SELECT id FROM raw.orders ORDER BY -one(), id DESC                                           | [[2], [1]]
       """)

@@ -135,13 +135,29 @@ public final class TableResolver {
         environment.warehouse() == null
             ? sql
             : new MacroCalls(parser, this::findMacro).expandStatement(engine, sql);
-    return new TableReferences(expanded, parser)
+    return new TableReferences(
+            expanded, parser, name -> !visibleInputs.isEmpty() || mayHaveColumn(name))
         .replaceTables(
             table -> needsResolution(table, visibleInputs, mayBeTable),
             reference ->
                 findInput(reference.name().toString(), visibleInputs)
                     .map(name -> resolveInput(name, reference))
                     .or(() -> resolveTable(reference)));
+  }
+
+  /** Returns whether a view or table found so far may have a column or field {@code name}. */
+  private boolean mayHaveColumn(String name) {
+    InputResolver inputs = new InputResolver(environment, engine);
+    Stream<String> schemas =
+        inputNames.entrySet().stream()
+            .map(
+                entry ->
+                    inputs.openInput(
+                        entry.getValue(), entry.getKey().locations(), entry.getKey().version()))
+            .flatMap(input -> input.getColumns().stream())
+            .map(column -> column.name() + " " + column.type());
+    return Stream.concat(views.values().stream().flatMap(Optional::stream), schemas)
+        .anyMatch(text -> TableReferences.containsWord(text, name));
   }
 
   private boolean needsResolution(

@@ -213,17 +213,8 @@ final class ColumnResolver {
   }
 
   private List<NamedColumn> listJoinColumns(JoinedTables join) {
-    List<FromItem> sides = listVisibleSides(join);
+    List<FromItem> sides = join.listVisibleSides();
     return sides.size() == 1 ? listColumns(sides.get(0)) : mergeUsingKeys(join);
-  }
-
-  /** Returns the sides whose columns are in the result of {@code join}. */
-  static List<FromItem> listVisibleSides(JoinedTables join) {
-    return switch (join.kind()) {
-      case SEMI, ANTI -> List.of(join.left());
-      case RIGHT_SEMI, RIGHT_ANTI -> List.of(join.right());
-      default -> List.of(join.left(), join.right());
-    };
   }
 
   private List<NamedColumn> mergeUsingKeys(JoinedTables join) {

@@ -172,7 +172,7 @@ final class FractionColumns {
   @SuppressWarnings("ReferenceEquality")
   private static boolean isVisible(FromItem from, FromItem table) {
     return from.source() instanceof JoinedTables join
-        ? ColumnResolver.listVisibleSides(join).stream().anyMatch(side -> isVisible(side, table))
+        ? join.listVisibleSides().stream().anyMatch(side -> isVisible(side, table))
         : from == table;
   }
 

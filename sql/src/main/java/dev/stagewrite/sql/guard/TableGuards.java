@@ -43,7 +43,7 @@ public final class TableGuards {
     List<FromItem> targets = new ArrayList<>();
     for (JoinedTables join : context.findNodes(JoinedTables.class)) {
       if (join.kind() == JoinedTables.Kind.SEMI || join.kind() == JoinedTables.Kind.ANTI) {
-        join.right().listTables().stream()
+        join.right().listVisibleTables().stream()
             .filter(table -> hasLeftName(join, table.getName()))
             .forEach(targets::add);
       }
@@ -67,7 +67,7 @@ public final class TableGuards {
    */
   private static boolean hasLeftName(JoinedTables join, String name) {
     if (name.isEmpty()
-        || join.left().listTables().stream()
+        || join.left().listVisibleTables().stream()
             .noneMatch(table -> table.getName().equalsIgnoreCase(name))) {
       return false;
     }

@@ -97,6 +97,10 @@ public final class MacroCalls {
     Deque<Boolean> hasCall = new ArrayDeque<>(List.of(false));
     for (int index = 0; index <= tokens.size(); index++) {
       Token token = index < tokens.size() ? tokens.get(index) : null;
+      if (token != null && token.isName() && index > 0 && tokens.get(index - 1).matches(".")) {
+        // After a dot, a keyword is the name of a column, field or function.
+        continue;
+      }
       if (hasCall.element() && (token == null || token.matches(ITEM_TERMINATORS))) {
         endIndexes.add(index);
       }

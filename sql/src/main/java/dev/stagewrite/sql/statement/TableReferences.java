@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +49,21 @@ public final class TableReferences {
   private final String sql;
   private final List<Token> tokens;
   private final Function<String, Query> parser;
+  private final Predicate<String> mayBeSourceColumn;
   private final Query query;
   private final List<FromItem> tables;
   private final Map<List<String>, Boolean> pathAliasNeeds = new HashMap<>();
+  private final Map<DottedName, String> replacements = new LinkedHashMap<>();
   private final Set<NamedTable> externalTables = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** {@code parser} returns a tree with all nodes of a text like {@code sql}. */
-  public TableReferences(String sql, Function<String, Query> parser) {
+  /**
+   * {@code parser} returns a tree with all nodes of a text like {@code sql}. {@code
+   * mayBeSourceColumn} tests whether a replaced table may have a column or field with a name. It is
+   * called after all tables are resolved.
+   */
+  public TableReferences(
+      String sql, Function<String, Query> parser, Predicate<String> mayBeSourceColumn) {
+    this.mayBeSourceColumn = mayBeSourceColumn;
     this.sql = sql;
     this.parser = parser;
     tokens = SqlLexer.listTokens(sql);
@@ -98,10 +108,13 @@ public final class TableReferences {
                           new Reference(QualifiedName.of(name.names()), table.version())))
               .ifPresent(
                   replacement -> {
-                    replaceTable(edits, name, item, replacement);
+                    replacements.put(name, replacement);
                     replacedPaths.add(foldPath(table.path()));
                   });
         });
+    replacements.forEach(
+        (name, replacement) ->
+            replaceTable(edits, name, requireNonNull(items.get(name)), replacement));
     removeQualifiers(edits, replacedPaths, items.keySet());
     return edits.applyEdits();
   }
@@ -219,6 +232,8 @@ public final class TableReferences {
               && scope.findOwnNodes(SqlExpression.ColumnReference.class).stream()
                   .anyMatch(column -> hasPrefix(column.path(), path));
     }
+    hasCapturableColumn =
+        hasCapturableColumn && (query.hasNode(FromItem.class, isHomonym) || mayBeColumn(name));
     boolean hasShortQualifier =
         query.hasNode(SqlExpression.class, node -> hasQualifier(node, name));
     if (hasCapturableColumn && hasShortQualifier) {
@@ -227,6 +242,52 @@ public final class TableReferences {
           String.join(".", path), name);
     }
     return hasCapturableColumn || (isJoinedToHomonym && !hasShortQualifier);
+  }
+
+  /** Returns false only if nothing in the statement has a column or parameter {@code name}. */
+  private boolean mayBeColumn(String name) {
+    // A string can name a field of a struct, or a column of a PIVOT.
+    return replacements.size() < externalTables.size()
+        || tokens.stream()
+            .anyMatch(
+                token -> token.kind() == Token.Kind.STRING && containsWord(token.text(), name))
+        || mayDefineName(name)
+        || mayBeSourceColumn.test(name);
+  }
+
+  /**
+   * Returns whether {@code name} occurs other than as a table, a qualifier or an unqualified value.
+   */
+  private boolean mayDefineName(String name) {
+    TextEdits edits = new TextEdits(sql);
+    Set<SqlExpression.ColumnReference> markers = new HashSet<>();
+    for (DottedName candidate : DottedName.listNames(tokens)) {
+      int endIndex = candidate.getEndIndex();
+      if (SqlTypes.isSameName(candidate.getLast().getName(), name)
+          && !replacements.containsKey(candidate)
+          && !(endIndex < tokens.size() && tokens.get(endIndex).matches("."))) {
+        String marker = MARKER_PREFIX + candidate.startIndex();
+        markers.add(new SqlExpression.ColumnReference(marker));
+        edits.replaceTokens(candidate.getLast(), candidate.getLast(), Sql.quoteIdentifier(marker));
+      }
+    }
+    return InvalidInputs.tryCompute(() -> parser.apply(edits.applyEdits()))
+        .filter(
+            marked -> marked.findNodes(SqlExpression.ColumnReference.class).containsAll(markers))
+        .filter(
+            marked ->
+                !marked.hasNode(
+                    SqlExpression.Lambda.class,
+                    lambda ->
+                        lambda
+                            .parameters()
+                            .hasNode(SqlExpression.ColumnReference.class, markers::contains)))
+        .isEmpty();
+  }
+
+  /** Returns whether {@code text} has {@code word}, in any case, outside a longer word. */
+  public static boolean containsWord(String text, String word) {
+    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(word) + "(?!\\w)").matcher(text).find();
   }
 
   /** Returns whether {@code node} itself has a name of the form {@code tableName.column}. */

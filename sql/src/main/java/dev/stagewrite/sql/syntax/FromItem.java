@@ -39,6 +39,15 @@ public record FromItem(
         : List.of(this);
   }
 
+  /** Returns {@link #listTables} without those that a semi-join or anti-join takes out of scope. */
+  public List<FromItem> listVisibleTables() {
+    return source instanceof JoinedTables join
+        ? join.listVisibleSides().stream()
+            .flatMap(side -> side.listVisibleTables().stream())
+            .toList()
+        : List.of(this);
+  }
+
   public FromItem withAlias(String newAlias) {
     return new FromItem(source, newAlias, columnAliases, sample);
   }

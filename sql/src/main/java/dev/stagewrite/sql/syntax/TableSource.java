@@ -57,6 +57,15 @@ public sealed interface TableSource extends SqlNode {
     public record Nearest(
         SqlExpression ranking, long count, OrderKey.Direction direction, boolean isApproximate) {}
 
+    /** Returns the sides whose columns are in the result. */
+    public List<FromItem> listVisibleSides() {
+      return switch (kind) {
+        case SEMI, ANTI -> List.of(left);
+        case RIGHT_SEMI, RIGHT_ANTI -> List.of(right);
+        default -> List.of(left, right);
+      };
+    }
+
     @Override
     public JoinedTables mapChildren(NodeMapper mapper) {
       return new JoinedTables(
