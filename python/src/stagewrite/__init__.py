@@ -2,6 +2,7 @@
 
 from stagewrite.client import Client
 from stagewrite.errors import (
+    AccessDeniedError,
     AuthenticationError,
     ConflictError,
     CorruptDataError,
@@ -46,6 +47,7 @@ from stagewrite.script import Script
 from stagewrite.tables import Table
 
 __all__ = [
+    "AccessDeniedError",
     "AuthenticationError",
     "BatchProfile",
     "BatchTimes",

@@ -17,6 +17,12 @@ class StoreUnavailableError(StagewriteError):
     code = "STORE_UNAVAILABLE"
 
 
+class AccessDeniedError(StagewriteError):
+    """The object store or the file system refused access."""
+
+    code = "ACCESS_DENIED"
+
+
 class FragmentsMissingError(StagewriteError):
     """The commit was refused because some batches are not staged."""
 
