@@ -10,5 +10,8 @@
   - Refusing a prepared write with the values of its previous call caught the empty batch on the server. It also refused a deliberate repetition, by any client, tied a statement to one coordinator, and helped with nothing else. It is removed.
   - Correcting Arrow's accessors by the inverse offset depends on the faults staying as they are in each release.
   - Sending times as text is exact too, but formats and parses every value. Declaring the same buffers as integers costs nothing.
+- **A second tester (a model) found faults in the first version.** Arrow's arrays were offsets into a reused buffer, and map keys its own `Text`, so nested values are now copied.
+  A parameter with nanoseconds was rounded into the next day, or made DuckDB cast a column of 9999-12-31, so it is now truncated to its column's precision. A `long` was an `INTEGER` literal.
+  An interrupt did not cancel a write's call, a timed-out query blocked its connection, and some harmless calls were refused.
 - **Cost:** Each execution of a prepared query is described again, with its values. Programs need one more jar and another URL.
 - **Tests:** `JdbcValueTest`. `batchesWriteEachRowOnce` replaces `JdbcTest.neverWritesThePreviousBatchAgainForAnEmptyOne` and `RepeatedWriteGuardTest`.

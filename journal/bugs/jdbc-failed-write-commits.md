@@ -8,4 +8,5 @@
 - **Options:** Committing on the client's next poll needs no second submission, but the HTTP client of a standby repeats its polls for a client that has gone.
   Leaving such jobs out of the lease would also fail the writes of clients on a standby, which survive a failover.
 - **Cost:** The job is loaded a second time. A job whose server ended stays open until it is aborted, or for seven days.
+  The second submission counts as a resumption, so a write fails, and publishes nothing, if a view that it read was replaced during the staging. Marking it `isResumeOnly` did not help, since that also compares an open job's views.
 - **Test:** `LostClientTest`.

@@ -161,7 +161,7 @@ class JdbcTest {
         insert.setBoolean(9, id == 1);
         insert.addBatch();
       }
-      assertThat(insert.executeBatch()).hasSize(3);
+      assertThat(insert.executeBatch()).hasSize(3).containsOnly(Statement.SUCCESS_NO_INFO);
     }
     assertThat(fixture.getCluster().getTable("shop/bound").loadHead().metadata().snapshots())
         .hasSize(2);
@@ -356,7 +356,7 @@ class JdbcTest {
                     connection,
                     "SELECT CASE WHEN range = 2_000_000 THEN error('late') ELSE range END "
                         + ENDLESS_QUERY))
-        .hasStackTraceContaining("Invalid Input Error: late");
+        .hasStackTraceContaining("INVALID_ARGUMENT: Invalid Input Error: late");
   }
 
   /** A query that ignored its cancellation would keep one of the server's 64 streams. */

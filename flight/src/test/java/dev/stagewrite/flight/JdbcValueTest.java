@@ -12,6 +12,7 @@ import dev.stagewrite.query.inspect.InspectionCluster;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.Date;
 import java.sql.DriverManager;
@@ -29,6 +30,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.Calendar;
 import java.util.List;
+import java.util.Map;
 import java.util.TimeZone;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -192,6 +194,81 @@ class JdbcValueTest {
       assertThat(result.getString(5)).isEqualTo("3000000:00:00");
       assertThat(result.getDate(6)).isNull();
       assertThat(result.wasNull()).isTrue();
+    }
+  }
+
+  @Test
+  void nestedValuesHaveClassesOfTheJdkAndOutlastTheirRow() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet result =
+          statement.executeQuery(
+              "SELECT [range::VARCHAR, NULL], MAP {'kg': ['a']} FROM range(20000)");
+      result.next();
+      Array first = result.getArray(1);
+      assertThat(result.getObject(2)).isEqualTo(Map.of("kg", List.of("a")));
+      while (result.next()) {
+        assertThat(result.getObject(1)).isInstanceOf(Array.class);
+      }
+
+      assertThat((Object[]) first.getArray()).containsExactly("0", null);
+      assertThat((Object[]) first.getArray(2, 5)).hasSize(1);
+    }
+  }
+
+  @Test
+  void timeParameterHasThePrecisionOfItsColumn() throws SQLException {
+    runUpdate(connection, "CREATE TABLE shop.periods AS SELECT TIMESTAMP '9999-12-31' AS valid_to");
+    LocalDateTime endOfMonth = LocalDate.of(2027, 1, 31).atTime(LocalTime.MAX);
+    try (PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO shop.periods VALUES (?)");
+        PreparedStatement query =
+            connection.prepareStatement("FROM shop.periods WHERE valid_to >= ? ORDER BY 1")) {
+      insert.setTimestamp(1, Timestamp.valueOf(endOfMonth));
+      insert.executeUpdate();
+      query.setObject(1, endOfMonth);
+
+      assertThat(readRows(query.executeQuery()))
+          .containsExactly("2027-01-31 23:59:59.999999", "9999-12-31 00:00:00");
+    }
+  }
+
+  @Test
+  void longParameterIsABigintAndNamesAVersion() throws SQLException {
+    try (PreparedStatement query =
+        connection.prepareStatement(
+            "SELECT max(quantity::INTEGER * ?) FROM shop.lines AT (VERSION => ?) LIMIT ?")) {
+      query.setLong(1, 2_000_000_000);
+      query.setLong(2, 1);
+      query.setLong(3, 1);
+
+      assertThat(readRows(query.executeQuery())).containsExactly("6000000000");
+    }
+  }
+
+  @Test
+  void acceptsCallsThatChangeNoResult() throws SQLException {
+    try (Connection client = DriverManager.getConnection(url + "&time-zone=utc");
+        Statement statement =
+            client.createStatement(
+                ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_READ_ONLY, client.getHoldability())) {
+      client.beginRequest();
+      statement.setFetchDirection(ResultSet.FETCH_FORWARD);
+      statement.closeOnCompletion();
+
+      assertThat(readRows(statement.executeQuery("SELECT 1"))).containsExactly("1");
+      assertThat(statement.isClosed()).isTrue();
+    }
+  }
+
+  @Test
+  void timedOutQueryDoesNotBlockTheNext() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(1);
+      assertThatThrownBy(
+              () -> statement.executeQuery("SELECT sum(hash(range)) FROM range(1_000_000_000_000)"))
+          .hasStackTraceContaining("timed out");
+
+      assertThat(queryRows(connection, "SELECT 1")).containsExactly("1");
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A write whose server has ended before its commit began does not commit later. */
+/** A write commits only if its client is still connected when its rows are staged. */
 class LostClientTest {
 
   @Test
@@ -26,14 +26,7 @@ class LostClientTest {
       Coordinator active = cluster.startCoordinator();
       Coordinator standby = cluster.startCoordinator();
       try (Connection connection = DriverManager.getConnection(fixture.startServer(standby, 0))) {
-        FutureTask<Long> write =
-            new FutureTask<>(
-                () -> runUpdate(connection, "CREATE TABLE shop.lost AS SELECT 1 AS id"));
-        new Thread(write).start();
-        waitUntil(
-            () ->
-                active.getStatus().jobs().stream()
-                    .anyMatch(job -> job.progress().phase() == JobProgress.Phase.RUNNING));
+        FutureTask<Long> write = startWrite(active, connection, "SELECT 1 AS id");
         JobKey key = active.getStatus().jobs().get(0).progress().key();
 
         fixture.disconnectServers();
@@ -45,5 +38,54 @@ class LostClientTest {
         assertThat(cluster.getTable("shop/lost").findHead()).isEmpty();
       }
     }
+  }
+
+  @Test
+  void writeOfAnInterruptedThreadIsAborted(@TempDir Path directory) throws Exception {
+    try (FlightFixture fixture = new FlightFixture(directory)) {
+      Coordinator active = fixture.getCluster().startCoordinator();
+      try (Connection connection = DriverManager.getConnection(fixture.startServer(active, 0))) {
+        FutureTask<Long> write = startWrite(active, connection, "SELECT 1 AS id");
+        JobKey key = active.getStatus().jobs().get(0).progress().key();
+
+        write.cancel(/* mayInterruptIfRunning= */ true);
+
+        assertThatThrownBy(() -> active.followJob(key, progress -> {}))
+            .hasMessageContaining("was aborted");
+      }
+    }
+  }
+
+  /** An expected failure: the write should commit the row of the view that it was planned on. */
+  @Test
+  void knownIssueWriteFailsIfItsViewWasReplacedWhileItWasStaged(@TempDir Path directory)
+      throws Exception {
+    try (FlightFixture fixture = new FlightFixture(directory)) {
+      Coordinator active = fixture.getCluster().startCoordinator();
+      String url = fixture.startServer(active, 0);
+      try (Connection connection = DriverManager.getConnection(url);
+          Connection other = DriverManager.getConnection(url)) {
+        runUpdate(other, "CREATE VIEW shop.v AS SELECT 1 AS id");
+        FutureTask<Long> write = startWrite(active, connection, "FROM shop.v");
+
+        runUpdate(other, "CREATE OR REPLACE VIEW shop.v AS FROM range(5) AS r(id)");
+        fixture.getCluster().startWorker(1);
+
+        assertThatThrownBy(write::get).hasMessageContaining("published nothing: View shop.v");
+      }
+    }
+  }
+
+  /** Returns once the write's job runs, which waits for a worker. */
+  private static FutureTask<Long> startWrite(
+      Coordinator active, Connection connection, String query) {
+    FutureTask<Long> write =
+        new FutureTask<>(() -> runUpdate(connection, "CREATE TABLE shop.lost AS " + query));
+    new Thread(write).start();
+    waitUntil(
+        () ->
+            active.getStatus().jobs().stream()
+                .anyMatch(job -> job.progress().phase() == JobProgress.Phase.RUNNING));
+    return write;
   }
 }

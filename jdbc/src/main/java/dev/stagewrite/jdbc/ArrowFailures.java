@@ -3,6 +3,8 @@ package dev.stagewrite.jdbc;
 import java.sql.SQLException;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.driver.jdbc.shaded.org.apache.arrow.flight.FlightStatusCode;
 
 /** Converts the failures of Arrow's driver, which are often unchecked and quote the envelope. */
 final class ArrowFailures {
@@ -19,12 +21,18 @@ final class ArrowFailures {
   static SQLException convertFailure(Throwable failure) {
     Throwable cause =
         Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-            .filter(link -> link.getClass().getSimpleName().equals("FlightRuntimeException"))
+            .filter(FlightRuntimeException.class::isInstance)
             .findFirst()
             .orElse(failure);
     return cause instanceof SQLException converted
         ? converted
         : new SQLException(Objects.toString(cause.getMessage(), cause.toString()), cause);
+  }
+
+  /** Returns whether a coordinator refused the statement of a converted {@code failure}. */
+  static boolean isInvalidArgument(SQLException failure) {
+    return failure.getCause() instanceof FlightRuntimeException cause
+        && cause.status().code() == FlightStatusCode.INVALID_ARGUMENT;
   }
 
   /** Converts the failure of a write that was sent under {@code scriptId}. */

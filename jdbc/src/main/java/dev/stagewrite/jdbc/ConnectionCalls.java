@@ -15,7 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** A connection. Each statement commits by itself, and resolves names in the default namespace. */
 final class ConnectionCalls extends Calls<Connection> {
   private static final Set<String> FORWARDED_NAMES =
-      Set.of("close", "isClosed", "isValid", "getWarnings", "clearWarnings", "getHoldability");
+      Set.of(
+          "close",
+          "isClosed",
+          "isValid",
+          "getWarnings",
+          "clearWarnings",
+          "getHoldability",
+          "beginRequest",
+          "endRequest",
+          "setClientInfo");
   private static final String DEFAULT_SCHEMA = "default";
 
   private final Connection arrow;
@@ -66,6 +75,16 @@ final class ConnectionCalls extends Calls<Connection> {
   public Statement createStatement(int type, int concurrency) throws SQLException {
     checkCursor(type, concurrency);
     return createStatement();
+  }
+
+  /** No commit closes a result, so each has the same holdability. */
+  public Statement createStatement(int type, int concurrency, int holdability) throws SQLException {
+    return createStatement(type, concurrency);
+  }
+
+  public PreparedStatement prepareStatement(String sql, int type, int concurrency, int holdability)
+      throws SQLException {
+    return prepareStatement(sql, type, concurrency);
   }
 
   public PreparedStatement prepareStatement(String sql) {

@@ -38,9 +38,11 @@ final class Literals {
     if (value instanceof Boolean
         || value instanceof Byte
         || value instanceof Short
-        || value instanceof Integer
-        || value instanceof Long) {
+        || value instanceof Integer) {
       return value.toString();
+    }
+    if (value instanceof Long) {
+      return formatCast(value.toString(), "BIGINT");
     }
     if (value instanceof BigDecimal || value instanceof BigInteger) {
       return formatDecimal(new BigDecimal(value.toString()));

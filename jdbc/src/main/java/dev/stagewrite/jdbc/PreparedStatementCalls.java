@@ -14,6 +14,8 @@ import java.sql.Timestamp;
 import java.sql.Types;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Calendar;
@@ -42,6 +44,9 @@ final class PreparedStatementCalls extends StatementCalls {
           "setDate",
           "setTime",
           "setTimestamp");
+
+  private static final Set<Integer> TIME_TYPES =
+      Set.of(Types.DATE, Types.TIME, Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE);
 
   private final String sql;
   private final TreeMap<Integer, String> literals = new TreeMap<>();
@@ -110,7 +115,24 @@ final class PreparedStatementCalls extends StatementCalls {
     } else if (value instanceof Timestamp timestamp) {
       converted = convertTimestamp(index, timestamp, calendar);
     }
+    if (converted instanceof Temporal time && time.isSupported(ChronoField.NANO_OF_SECOND)) {
+      converted = truncateTime(index, time);
+    }
     literals.put(index, Literals.formatValue(converted));
+  }
+
+  /**
+   * Drops the nanoseconds that the parameter's type lacks. DuckDB would round them into the next
+   * day, and cast a compared column to a type that ends in 2262.
+   */
+  private Temporal truncateTime(int index, Temporal time) throws SQLException {
+    int micros = time.get(ChronoField.MICRO_OF_SECOND);
+    Temporal truncated = time.with(ChronoField.MICRO_OF_SECOND, micros);
+    return truncated.equals(time)
+            || !TIME_TYPES.contains(findParameterType(index))
+            || getParameterMetaData().getParameterTypeName(index).contains("NANOSECOND")
+        ? time
+        : truncated;
   }
 
   /** A {@link Timestamp} is an instant for a TIMESTAMPTZ, and a local time for any other type. */
@@ -138,10 +160,15 @@ final class PreparedStatementCalls extends StatementCalls {
   /**
    * A parameter such as that of {@code AT (TIMESTAMP => ?)} can be described only with its value.
    */
-  private int findParameterType(int index) {
+  private int findParameterType(int index) throws SQLException {
     try {
       return getParameterMetaData().getParameterType(index);
-    } catch (SQLException | IndexOutOfBoundsException e) {
+    } catch (IndexOutOfBoundsException e) {
+      return Types.OTHER;
+    } catch (SQLException e) {
+      if (!ArrowFailures.isInvalidArgument(e)) {
+        throw e;
+      }
       return Types.OTHER;
     }
   }

@@ -2,6 +2,7 @@ package dev.stagewrite.jdbc;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Reader;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
@@ -20,11 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ResultSetCalls extends Calls<ResultSet> {
   private static final Set<String> FORWARDED_NAMES =
       Set.of(
-          "close",
           "isClosed",
           "wasNull",
           "findColumn",
-          "getArray",
           "getType",
           "getConcurrency",
           "getFetchDirection",
@@ -36,6 +35,7 @@ final class ResultSetCalls extends Calls<ResultSet> {
   /** Each takes a column, and optionally a calendar or a class, and converts to its return type. */
   private static final Set<String> GETTER_NAMES =
       Set.of(
+          "getArray",
           "getBoolean",
           "getByte",
           "getShort",
@@ -115,7 +115,10 @@ final class ResultSetCalls extends Calls<ResultSet> {
     TimeType timeType = timeTypes.get(column - 1).orElse(null);
     try {
       return timeType == null
-          ? Conversions.convertValue(stored, type, calendar)
+          ? Conversions.convertValue(
+              type == String.class || type == Reader.class ? stored : CopiedArray.copyValue(stored),
+              type,
+              calendar)
           : Conversions.convertValue(
               timeType.decodeValue(((Number) stored).longValue()),
               type == Object.class ? timeType.javaType : type,
@@ -137,6 +140,13 @@ final class ResultSetCalls extends Calls<ResultSet> {
     }
     rowCount += hasRow ? 1 : 0;
     return hasRow;
+  }
+
+  public void close() throws SQLException {
+    arrow.close();
+    if (statement.isCloseOnCompletion()) {
+      statement.close();
+    }
   }
 
   public int getRow() {

@@ -46,8 +46,13 @@ public final class StagewriteDriver implements Driver {
         new ArrowFlightJdbcDriver()
             .connect("jdbc:arrow-flight-sql://" + url.substring(URL_PREFIX.length()), properties);
     String timeZone = arrow.getClientInfo().getProperty("time-zone", "UTC");
+    String zoneId =
+        ZoneId.getAvailableZoneIds().stream()
+            .filter(timeZone::equalsIgnoreCase)
+            .findFirst()
+            .orElse(timeZone);
     try {
-      return new ConnectionCalls(arrow, url, ZoneId.of(timeZone, ZoneId.SHORT_IDS)).getProxy();
+      return new ConnectionCalls(arrow, url, ZoneId.of(zoneId, ZoneId.SHORT_IDS)).getProxy();
     } catch (DateTimeException e) {
       arrow.close();
       throw new SQLException("time-zone=" + timeZone + " is invalid: " + e.getMessage(), e);

@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.arrow.driver.jdbc.shaded.io.grpc.Context;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,14 @@ class StatementCalls extends Calls<Statement> {
   final ConnectionCalls connection;
   private final List<String> batch = new ArrayList<>();
   private volatile @Nullable PreparedStatement runningQuery;
+  private volatile Context.@Nullable CancellableContext runningWrite;
   private @Nullable ResultSet result;
   private long updateCount = -1;
   private int maximumRowCount;
   private int timeoutSeconds;
   private int fetchSize;
   private boolean isClosed;
+  private boolean closesOnCompletion;
 
   /** What the caller expects a statement to be. Any other is refused before it runs. */
   enum Kind {
@@ -61,13 +64,21 @@ class StatementCalls extends Calls<Statement> {
       startQuery(prepared);
     } else {
       connection.checkWritable();
-      try {
-        updateCount = prepared.executeLargeUpdate();
-      } catch (SQLException | RuntimeException e) {
-        throw ArrowFailures.convertWriteFailure(e, envelope.scriptId());
-      }
+      runWrite(prepared, envelope.scriptId());
     }
     return isQuery;
+  }
+
+  /** Cancels the call when this thread stops waiting, so that the coordinator sees no client. */
+  private void runWrite(PreparedStatement prepared, String scriptId) throws SQLException {
+    try (Context.CancellableContext call = Context.current().withCancellation()) {
+      runningWrite = call;
+      updateCount = call.call(prepared::executeLargeUpdate);
+    } catch (Exception e) {
+      throw ArrowFailures.convertWriteFailure(e, scriptId);
+    } finally {
+      runningWrite = null;
+    }
   }
 
   private void startQuery(PreparedStatement prepared) throws SQLException {
@@ -75,6 +86,8 @@ class StatementCalls extends Calls<Statement> {
     try {
       result = new ResultSetCalls(prepared.executeQuery(), getProxy()).getProxy();
     } catch (SQLException | RuntimeException e) {
+      // A query that has timed out would keep the connection's thread.
+      closeResult();
       throw ArrowFailures.convertFailure(e);
     }
   }
@@ -167,8 +180,11 @@ class StatementCalls extends Calls<Statement> {
   }
 
   public void cancel() throws SQLException {
+    Context.CancellableContext write = runningWrite;
     PreparedStatement prepared = runningQuery;
-    if (prepared != null) {
+    if (write != null) {
+      write.close();
+    } else if (prepared != null) {
       prepared.cancel();
     }
   }
@@ -213,6 +229,20 @@ class StatementCalls extends Calls<Statement> {
 
   public int getFetchDirection() {
     return ResultSet.FETCH_FORWARD;
+  }
+
+  /** JDBC makes it a hint. */
+  public void setFetchDirection(int direction) {}
+
+  /** JDBC makes it a hint. */
+  public void setPoolable(boolean isPoolable) {}
+
+  public void closeOnCompletion() {
+    closesOnCompletion = true;
+  }
+
+  public boolean isCloseOnCompletion() {
+    return closesOnCompletion;
   }
 
   public int getResultSetType() {
