@@ -2,6 +2,7 @@ package dev.stagewrite.cli.common;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.WarehouseLocations;
 import dev.stagewrite.core.table.Environment;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -19,6 +20,10 @@ public final class WarehouseOption {
   /** Returns the environment that the variables and this option describe. */
   public Environment createEnvironment() {
     Environment environment = Environment.fromVariables(System.getenv());
+    String text = location == null ? System.getenv(Environment.WAREHOUSE_VARIABLE) : location;
+    if (text != null) {
+      WarehouseLocations.checkBucketRoot(environment.store(), text);
+    }
     return location == null ? environment : environment.withWarehouse(Location.parse(location));
   }
 

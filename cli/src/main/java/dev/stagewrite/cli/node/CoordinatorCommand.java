@@ -19,6 +19,7 @@ import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStores;
+import dev.stagewrite.core.storage.WarehouseLocations;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.NativeLibraries;
 import dev.stagewrite.flight.FlightSqlServer;
@@ -105,6 +106,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         new HashMap<>(listen.getDefaultVariables(Location.parse(warehouse)));
     defaultVariables.put(Environment.WAREHOUSE_VARIABLE, Location.parse(warehouse).uri());
     Environment environment = ListenOptions.createEnvironment(defaultVariables);
+    WarehouseLocations.checkBucketRoot(environment.store(), warehouse);
     CoordinatorSettings coordinatorSettings =
         new CoordinatorSettings(
             ObjectStores.createUnrestrictedStore(System.getenv()),
