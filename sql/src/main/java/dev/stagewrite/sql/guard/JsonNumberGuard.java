@@ -34,6 +34,8 @@ public final class JsonNumberGuard {
   private static final Pattern LAST_KEY_PATTERN =
       Pattern.compile("(?:\\$.*\\.|/(?:.*/)?)?(\"?)(?<key>[A-Za-z_]\\w*)\\1");
 
+  private static final Pattern PATH_STEPS_PATTERN = Pattern.compile("(\\.\\w+|\\[\\d{1,9}])+");
+
   /** Follows each string of the document $1 with an empty pair of markers, and removes those. */
   private static final String MARKED_DOCUMENT =
       """
@@ -88,7 +90,11 @@ public final class JsonNumberGuard {
       while (!node.listChildren().isEmpty()
           && node.listChildren().get(0) instanceof Lambda inner
           && !inner.hasKeyword()) {
-        lookups.putIfAbsent(inner, Lookup.ofScalar("json_extract"));
+        if (findMergedPath(node).isPresent()) {
+          lookups.remove(inner);
+        } else {
+          lookups.putIfAbsent(inner, Lookup.ofScalar("json_extract"));
+        }
         node = inner;
       }
     }
@@ -104,6 +110,34 @@ public final class JsonNumberGuard {
       }
     }
     return editor.rewriteEntries(lookups, (node, lookup) -> rewriteNode(editor, node, lookup));
+  }
+
+  /** Returns the path {@code $.b[2]} if {@code lookup} is such a chain as {@code a -> 'b' -> 2}. */
+  private static Optional<String> findMergedPath(SqlNode lookup) {
+    List<SqlNode> operands = lookup.listChildren();
+    return (lookup instanceof Call || lookup instanceof Lambda)
+            && operands.size() == 2
+            && operands.get(0) instanceof Lambda inner
+            && !inner.hasKeyword()
+        ? findPathStep(inner.body())
+            .flatMap(first -> findPathStep(operands.get(1)).map(second -> "$" + first + second))
+        : Optional.empty();
+  }
+
+  private static Optional<String> findPathStep(SqlNode node) {
+    if (!(node instanceof Literal literal)) {
+      return Optional.empty();
+    }
+    String step =
+        switch (literal.kind()) {
+          case INTEGER -> "[" + literal.text() + "]";
+          case STRING ->
+              literal.text().matches("\\w+")
+                  ? "." + literal.text()
+                  : literal.text().replaceFirst("(?s)^(?:\\$|.*)", "");
+          default -> "";
+        };
+    return Optional.of(step).filter(PATH_STEPS_PATTERN.asMatchPredicate());
   }
 
   private static boolean hasSingleResult(Call call) {
@@ -135,6 +169,15 @@ public final class JsonNumberGuard {
 
   private static SqlExpression rewriteNode(QueryEditor editor, SqlExpression node, Lookup lookup) {
     List<SqlNode> operands = node.listChildren();
+    Optional<String> mergedPath = findMergedPath(node);
+    if (mergedPath.isPresent()) {
+      // The guard of an inner lookup would have to restore every number of its result.
+      return rewriteNode(
+          editor,
+          new Lambda(
+              ((Lambda) operands.get(0)).parameters(), Literal.ofString(mergedPath.get()), false),
+          new Lookup(lookup.function, lookup.isText, lookup.isList, null));
+    }
     if ((node instanceof Call || node instanceof Lambda) && operands.size() == 2) {
       return rewriteLookup(
           editor, lookup, (SqlExpression) operands.get(0), (SqlExpression) operands.get(1));
@@ -175,9 +218,15 @@ public final class JsonNumberGuard {
     String cast = lookup.isText ? "" : "::JSON";
     String markedLookup = function + "(" + MARKED_DOCUMENT + ", $2)";
     if (lookup.isList) {
-      return editor.createExpression(
+      String exactList =
           "list_transform(%s, lambda stagewrite_item: %s%s)"
-              .formatted(markedLookup, removeMarkers("stagewrite_item"), cast),
+              .formatted(markedLookup, removeMarkers("stagewrite_item"), cast);
+      // A list of paths must stay a constant, so it cannot be a parameter of the lambda.
+      return editor.createExpression(
+          document instanceof ColumnReference
+              ? "invoke(lambda stagewrite_list: CASE WHEN regexp_matches(stagewrite_list::VARCHAR, '\\d[.e]') THEN %s ELSE stagewrite_list END, %s($1, $2))"
+                  .formatted(exactList, function)
+              : exactList,
           document,
           path);
     }
