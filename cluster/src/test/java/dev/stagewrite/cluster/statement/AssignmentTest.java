@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.statement;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +83,11 @@ class AssignmentTest extends StatementTestBase {
             "INSERT INTO ns.t SELECT id, r.a FROM (SELECT id, arg_max({'a': amount}, id) AS r FROM feed GROUP BY id) UNION ALL FROM ns.t",
             "INSERT INTO ns.t SELECT id, a FROM (SELECT id, [amount] AS l FROM feed), unnest(l) AS u(a)",
             "INSERT INTO ns.t VALUES (2, (SELECT amount FROM feed))",
+            "INSERT INTO ns.t SELECT id, coalesce(amount, 0::DECIMAL(9, 2)) FROM feed",
+            "INSERT INTO ns.t SELECT id, greatest(amount, 0) FROM feed",
+            "INSERT INTO ns.t SELECT id, value FROM (UNPIVOT feed ON amount)",
+            "INSERT INTO ns.t SELECT id, (MAP {'k': amount})['k'] FROM feed",
+            "INSERT INTO ns.t SELECT id, CASE WHEN amount > 0 THEN amount ELSE -amount END FROM feed",
             "UPDATE ns.t SET amount = (SELECT amount FROM feed WHERE feed.id = t.id)",
             "MERGE INTO ns.t USING (FROM feed QUALIFY row_number() OVER (PARTITION BY id) = 1) USING (id) WHEN MATCHED THEN UPDATE BY NAME")) {
       assertThatThrownBy(() -> run(sql), sql).hasMessageContaining("'amount' has the value 10.25,");
@@ -149,13 +156,14 @@ class AssignmentTest extends StatementTestBase {
 
   @Test
   void refusesColumnThatIsUsedAsTextAndAsNumber() throws IOException {
-    writeFeed("csv", "id,code\n1,9\n1,10\n");
+    writeFeed("csv", "id,code\n1,9\n1,\"1,000,000\"\n");
     run("CREATE TABLE ns.t (id BIGINT, code VARCHAR)");
 
     assertThatThrownBy(() -> run("INSERT INTO ns.t SELECT id, max(code) FROM feed GROUP BY id"))
         .hasMessageContainingAll("'feed.type.code=VARCHAR'", "'feed.type.code=BIGINT'");
     assertThatThrownBy(() -> run("DELETE FROM ns.t WHERE code IN (SELECT code FROM feed)"))
         .hasMessageContaining("'feed.type.COLUMN=VARCHAR'");
+    writeFeed("csv", "id,code\n1,9\n1,10\n");
     assertThat(
             run("INSERT INTO ns.t SELECT id, max(code)::VARCHAR FROM feed GROUP BY id; FROM ns.t"))
         .isEqualTo("[[1, 10]]");
@@ -237,6 +245,106 @@ class AssignmentTest extends StatementTestBase {
         .isEqualTo("[[0.10, 2027-01-13T09:05:30Z]]");
     assertThat(run("SELECT p ->> 'n', (p.fee * 2)::VARCHAR FROM feed"))
         .isEqualTo("[[12345678901234567.89, 0.20]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO ns.t SELECT p.status, p FROM feed",
+        "INSERT INTO ns.t SELECT status, status FROM feed",
+        "INSERT INTO ns.t SELECT NULL, status FROM feed WHERE status = 'late'",
+        "INSERT INTO ns.t SELECT NULL, serialized FROM feed",
+        "INSERT INTO ns.t (v) SELECT billed FROM feed WHERE billed <> quoted",
+        "INSERT INTO ns.t (v) SELECT billed FROM feed ORDER BY billed",
+        "INSERT INTO ns.t (v) SELECT billed::VARCHAR FROM feed WHERE billed > 1",
+        "SELECT billed FROM feed JOIN ns.t ON v = billed::VARCHAR"
+      })
+  void refusesNewTypeThatWouldChangeAnotherUse(String sql) throws IOException {
+    writeFeed(
+        "jsonl",
+        """
+        {"p": {"status": "late"}, "status": "late", "serialized": "[1]", "billed": 10.5, "quoted": 10.50}
+        {"billed": 9.25}""");
+    run("CREATE TABLE ns.t (v VARCHAR, j JSON)");
+
+    assertThatThrownBy(() -> run(sql)).hasMessageContainingAll("is ambiguous", "'feed.type.");
+  }
+
+  @Test
+  void lookupKeepsTypesOfOtherFields() throws IOException {
+    writeFeed(
+        "jsonl",
+        """
+        {"p": {"port": "HAM", "error": null, "n": 10}}
+        {"p": {"port": "RTM", "error": "lost", "n": 9}}""");
+
+    assertThat(run("SELECT p ->> 'port' FROM feed WHERE p.error IS NOT NULL")).isEqualTo("[[RTM]]");
+    assertThat(run("SELECT p ->> 'port' FROM feed ORDER BY p.n")).isEqualTo("[[RTM], [HAM]]");
+  }
+
+  @Test
+  void canonicalValueKeepsItsTypeForOtherUses() throws IOException {
+    writeFeed("csv", "id,day\n10,2027-01-13\n9,2027-01-13\n0,2027-10-01\n");
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (id VARCHAR, day VARCHAR, n BIGINT);
+                INSERT INTO ns.t SELECT id, day, row_number() OVER () FROM (FROM feed WHERE day = '2027-01-13' ORDER BY id);
+                FROM ns.t ORDER BY n"""))
+        .isEqualTo("[[9, 2027-01-13, 1], [10, 2027-01-13, 2]]");
+  }
+
+  @Test
+  void castToTextGetsCharactersOfFile() throws IOException {
+    writeFeed("csv", "id,code\n1,8471.3\n2,8471.30\n");
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (code VARCHAR, label VARCHAR);
+                INSERT INTO ns.t SELECT code::VARCHAR, 'HS ' || code FROM feed;
+                SELECT id, label FROM feed JOIN ns.t ON t.code = feed.code::VARCHAR ORDER BY id"""))
+        .isEqualTo("[[1, HS 8471.3], [2, HS 8471.30]]");
+  }
+
+  @Test
+  void storesJsonStringsAndEmptyMaps() throws IOException {
+    writeFeed("jsonl", "{\"v\": \"123\", \"m\": {}}\n{\"v\": \"hello\", \"m\": {}}");
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (v JSON, m MAP(VARCHAR, INTEGER));
+                INSERT INTO ns.t BY NAME FROM feed;
+                SELECT v, m::VARCHAR FROM ns.t ORDER BY v"""))
+        .isEqualTo("[[\"123\", {}], [\"hello\", {}]]");
+  }
+
+  @Test
+  void roundsComputedBranchBesideStoredValuesThatFit() {
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t AS SELECT 10.25::DECIMAL(9, 2) AS v;
+                INSERT INTO ns.t FROM ns.t UNION ALL SELECT v * 0.19 FROM ns.t;
+                SELECT v::VARCHAR FROM ns.t ORDER BY t.v"""))
+        .isEqualTo("[[1.95], [10.25], [10.25]]");
+  }
+
+  @Test
+  void fieldBesideNestedMapHasNoQuotes() throws IOException {
+    String row = "{\"e\": {\"name\": \"scan\", \"m\": {\"a%d\": {\"b%d\": 1}}}}\n";
+    String sql = "SELECT DISTINCT e.name FROM feed";
+    writeFeed(
+        "jsonl", IntStream.range(0, 3000).mapToObj(i -> row.formatted(i, i)).collect(joining()));
+    assertThat(run(sql)).isEqualTo("[[scan]]");
+
+    writeFeed(
+        "jsonl",
+        IntStream.range(0, 3000).mapToObj(i -> row.formatted(i / 50, i % 50)).collect(joining()));
+    assertThatThrownBy(() -> run(sql)).hasMessageContainingAll("too many nested keys", "->>");
+    assertThat(run("SELECT DISTINCT e ->> 'name' FROM feed")).isEqualTo("[[scan]]");
   }
 
   private void writeFeed(String extension, String text) throws IOException {

@@ -66,7 +66,8 @@ public record Assignments(
       Assignment assignment = values.get(index);
       converted.put(
           assignment,
-          new ValueConversion(assignment.column(), tracer.getResultOrigins(index))
+          new ValueConversion(
+                  assignment.column(), tracer.getResultOrigins(index), query.getInputs())
               .formatValue(assignment.value(), results.get(index).type()));
     }
     return converted;

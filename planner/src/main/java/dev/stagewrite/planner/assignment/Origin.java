@@ -1,6 +1,7 @@
 package dev.stagewrite.planner.assignment;
 
 import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.planner.source.text.TextSchema;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -8,17 +9,21 @@ import java.util.stream.Stream;
 /**
  * One source of an expression's values.
  *
- * @param path for a stored value, its input's name, and the folded names of its column and fields
+ * @param path for a stored or printed value, its input's name, and the folded names of its column
+ *     and fields
  * @param position the folded names of the fields of the expression's value in which it lies
  * @param isText whether it was text before any implicit cast
  */
 record Origin(Kind kind, List<String> path, List<String> position, boolean isText) {
   /** Stands for the elements of a list, or the values of a map, in a path or a position. */
-  static final String ELEMENT = "[]";
+  static final String ELEMENT = TextSchema.ELEMENT;
 
   enum Kind {
     /** A column of an input, or a part of one. */
     STORED,
+
+    /** A stored value that was converted to text, alone or in a concatenation. */
+    PRINTED,
     LITERAL,
     COMPUTED
   }

@@ -4,7 +4,6 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.BoundOperator;
-import dev.stagewrite.sql.analysis.BoundOperator.Kind;
 import dev.stagewrite.sql.analysis.BoundType;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.TextSpan;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,11 +25,19 @@ final class OriginTracer {
 
   private static final String EQUALITY_FUNCTIONS = "=|==|!=|<>|(?i)IS.(NOT.)?DISTINCT.FROM";
 
+  /**
+   * The start of the JSON path to which DuckDB binds {@code a.b}, {@code a['b']} or {@code a[1]}.
+   */
+  private static final Pattern SUBSCRIPT_PATTERN = Pattern.compile("\\$(\\.\"|\\[)");
+
   private final Map<String, List<Column>> inputs;
   private final Set<TextSpan> castSpans;
-  private final boolean hasLimit;
   private final Map<Integer, List<Set<Origin>>> columnsByCte = new HashMap<>();
   private final List<Set<Origin>> comparedOrigins = new ArrayList<>();
+  private final List<Set<Origin>> equatedOrigins = new ArrayList<>();
+  private final Set<Origin> containerOrigins = new HashSet<>();
+  private final Set<Origin> subscriptedOrigins = new HashSet<>();
+  private final Set<Origin> textOperandOrigins = new HashSet<>();
   private final Set<Origin> operandOrigins = new HashSet<>();
   private final Set<Origin> documentOrigins = new HashSet<>();
   private final List<Set<Origin>> resultOrigins;
@@ -42,7 +50,6 @@ final class OriginTracer {
             .map(query::getSpan)
             .filter(TextSpan::isKnown)
             .collect(Collectors.toSet());
-    hasLimit = query.getPlan().hasOperator(operator -> operator.hasKind(Kind.LOGICAL_LIMIT));
     resultOrigins = traceOperator(query.getPlan().getRoot());
   }
 
@@ -56,6 +63,30 @@ final class OriginTracer {
     return comparedOrigins;
   }
 
+  /** Returns those of {@link #getComparedOrigins} that are tested for equality. */
+  List<Set<Origin>> getEquatedOrigins() {
+    return equatedOrigins;
+  }
+
+  /** Returns the structs and lists of which the query reads a field or an element. */
+  Set<Origin> getContainerOrigins() {
+    return containerOrigins;
+  }
+
+  /** Returns the JSON values of which the query reads a part with a dot or a subscript. */
+  Set<Origin> getSubscriptedOrigins() {
+    return subscriptedOrigins;
+  }
+
+  /** Returns the values that are converted to text, or are keys of groups or partitions. */
+  Set<Origin> getTextOperandOrigins() {
+    return textOperandOrigins;
+  }
+
+  int getResultCount() {
+    return resultOrigins.size();
+  }
+
   /** Returns the values whose type affects a computed value or an order. */
   Set<Origin> getOperandOrigins() {
     return operandOrigins;
@@ -64,13 +95,6 @@ final class OriginTracer {
   /** Returns the structs and lists that are converted to JSON, as the operator ->> does. */
   Set<Origin> getDocumentOrigins() {
     return documentOrigins;
-  }
-
-  /** Returns the values that the query returns, compares or computes with. */
-  Stream<Origin> streamUsedOrigins() {
-    return Stream.of(resultOrigins, comparedOrigins, List.of(operandOrigins))
-        .flatMap(List::stream)
-        .flatMap(Set::stream);
   }
 
   private List<Set<Origin>> traceOperator(BoundOperator operator) {
@@ -87,12 +111,16 @@ final class OriginTracer {
       case LOGICAL_GET -> traceScan((BoundOperator.TableScan) operator.detail(), row);
       case LOGICAL_PROJECTION -> values;
       case LOGICAL_AGGREGATE_AND_GROUP_BY ->
-          concatColumns(traceExpressions(operator.detail().listExpressions(), row), values);
+          concatColumns(traceKeys(operator.detail().listExpressions(), row), values);
       case LOGICAL_WINDOW, LOGICAL_UNNEST -> concatColumns(row, values);
       case LOGICAL_ANY_JOIN, LOGICAL_ASOF_JOIN, LOGICAL_COMPARISON_JOIN, LOGICAL_DELIM_JOIN ->
           traceJoin((BoundOperator.JoinDetail) operator.detail(), sides, row);
-      case LOGICAL_UNION, LOGICAL_EXCEPT, LOGICAL_INTERSECT, LOGICAL_RECURSIVE_CTE ->
-          combineBranches(sides);
+      case LOGICAL_UNION, LOGICAL_RECURSIVE_CTE -> combineBranches(sides);
+      case LOGICAL_EXCEPT, LOGICAL_INTERSECT -> {
+        List<Set<Origin>> columns = combineBranches(sides);
+        equatedOrigins.addAll(columns);
+        yield columns;
+      }
       case LOGICAL_MATERIALIZED_CTE -> sides.get(1);
       case LOGICAL_CTE_REF ->
           columnsByCte.getOrDefault(
@@ -101,9 +129,7 @@ final class OriginTracer {
       // Only a projection reads these, and it takes their columns as computed.
       case LOGICAL_EXPRESSION_GET, LOGICAL_PIVOT -> List.of();
       case LOGICAL_ORDER_BY, LOGICAL_TOP_N -> {
-        if (hasLimit) {
-          values.forEach(operandOrigins::addAll);
-        }
+        values.forEach(operandOrigins::addAll);
         yield row;
       }
       default -> {
@@ -145,7 +171,7 @@ final class OriginTracer {
       if (condition.comparison().name().matches(".*(LESS|GREATER).*")) {
         operands.forEach(operandOrigins::addAll);
       } else {
-        compareValues(operands);
+        equatedOrigins.add(compareValues(operands));
       }
     }
     List<Set<Origin>> left = selectColumns(sides.get(0), join.outputIndexes().get(0));
@@ -188,6 +214,12 @@ final class OriginTracer {
     return values;
   }
 
+  private List<Set<Origin>> traceKeys(List<BoundExpression> keys, List<Set<Origin>> row) {
+    List<Set<Origin>> values = traceExpressions(keys, row);
+    values.forEach(textOperandOrigins::addAll);
+    return values;
+  }
+
   private void addOperands(List<BoundExpression> expressions, List<Set<Origin>> row) {
     traceExpressions(expressions, row).forEach(operandOrigins::addAll);
   }
@@ -208,7 +240,8 @@ final class OriginTracer {
     if (node.form() instanceof BoundExpression.WindowCall window) {
       addOperands(window.orderKeys(), row);
       addOperands(window.argumentOrderKeys(), row);
-      traceExpressions(window.partitionKeys(), row);
+      traceKeys(window.partitionKeys(), row);
+      addOperands(window.frameBounds(), row);
       traceExpressions(window.filters(), row);
     } else if (node.form() instanceof BoundExpression.AggregateCall aggregate) {
       addOperands(aggregate.orderKeys(), row);
@@ -232,6 +265,22 @@ final class OriginTracer {
     if (node.isCast() && isImplicitCast(node)) {
       return operands.get(0);
     }
+    if (node.type().isText() && (node.isCast() || node.isCall("\\|\\||concat(_ws)?"))) {
+      return tracePrinting(node, operands);
+    }
+    if (node.isCall("json_extract")
+        && SUBSCRIPT_PATTERN.matcher(node.getOperand(1).getConstantText()).lookingAt()) {
+      subscriptedOrigins.addAll(operands.get(0));
+    }
+    if (node.isCall("greatest|least")) {
+      Set<Origin> origins = compareValues(operands);
+      operandOrigins.addAll(origins);
+      return origins;
+    }
+    if (node.isCall("map") && operands.size() == 2) {
+      operandOrigins.addAll(operands.get(0));
+      return operands.get(1);
+    }
     if (node.isConstruct("CASE_EXPR") || node.isConstruct("OPERATOR_COALESCE")) {
       return traceChoice(node, operands);
     }
@@ -253,7 +302,7 @@ final class OriginTracer {
       operands.stream().skip(1).forEach(operandOrigins::addAll);
       return extractField(operands.get(0), Origin.ELEMENT, node.type());
     }
-    if (node.isCall("struct_pack|list_value|list|array_agg")) {
+    if (node.isCall("struct_pack|list_value|unpivot_list|list|array_agg")) {
       Set<Origin> origins = new HashSet<>();
       for (int index = 0; index < operands.size(); index++) {
         String name = node.isCall("struct_pack") ? getFieldName(node, index) : Origin.ELEMENT;
@@ -264,11 +313,25 @@ final class OriginTracer {
     if (node.isCall(EQUALITY_FUNCTIONS)
         || node.isConstruct("COMPARE_IN")
         || node.isConstruct("COMPARE_NOT_IN")) {
-      compareValues(operands);
-    } else if (!ignoresType(node)) {
+      equatedOrigins.add(compareValues(operands));
+    } else if (node.isCall("count")) {
+      operands.forEach(textOperandOrigins::addAll);
+    } else if (!node.isConstruct("OPERATOR_IS_NULL") && !node.isConstruct("OPERATOR_IS_NOT_NULL")) {
       operands.forEach(operandOrigins::addAll);
     }
     return describeComputed(node);
+  }
+
+  private Set<Origin> tracePrinting(BoundExpression node, List<Set<Origin>> operands) {
+    Set<Origin> origins = new HashSet<>(describeComputed(node));
+    for (Set<Origin> operand : operands) {
+      textOperandOrigins.addAll(operand);
+      operand.stream()
+          .filter(origin -> origin.isStored() || origin.kind() == Origin.Kind.PRINTED)
+          .map(origin -> new Origin(Origin.Kind.PRINTED, origin.path(), List.of(), true))
+          .forEach(origins::add);
+    }
+    return origins;
   }
 
   /** An implicit cast has the location of its operand, which may be an explicit cast. */
@@ -276,18 +339,10 @@ final class OriginTracer {
     return !castSpans.contains(cast.span()) || cast.span().equals(cast.getOperand(0).span());
   }
 
-  private static boolean ignoresType(BoundExpression node) {
-    return node.isCall("count")
-        || node.isConstruct("OPERATOR_IS_NULL")
-        || node.isConstruct("OPERATOR_IS_NOT_NULL")
-        || (node.isCast() && node.type().isText());
-  }
-
   private static String getFieldName(BoundExpression struct, int index) {
     return struct.type().children().get(index).name();
   }
 
-  /** A CASE or COALESCE passes its values on, unless it computes one of them. */
   private Set<Origin> traceChoice(BoundExpression node, List<Set<Origin>> operands) {
     List<Set<Origin>> branches = new ArrayList<>();
     for (int index = 0; index < operands.size(); index++) {
@@ -297,12 +352,7 @@ final class OriginTracer {
         branches.add(operands.get(index));
       }
     }
-    Set<Origin> origins = compareValues(branches);
-    return origins.stream()
-            .anyMatch(
-                origin -> origin.kind() == Origin.Kind.COMPUTED && origin.position().isEmpty())
-        ? describeComputed(node)
-        : origins;
+    return compareValues(branches);
   }
 
   private Set<Origin> compareValues(List<Set<Origin>> values) {
@@ -311,7 +361,8 @@ final class OriginTracer {
     return origins;
   }
 
-  private static Set<Origin> extractField(Set<Origin> origins, String name, BoundType type) {
+  private Set<Origin> extractField(Set<Origin> origins, String name, BoundType type) {
+    origins.stream().filter(origin -> origin.position().isEmpty()).forEach(containerOrigins::add);
     return origins.stream()
         .flatMap(origin -> origin.findInField(name, type.isText()).stream())
         .collect(Collectors.toSet());

@@ -11,7 +11,9 @@ import dev.stagewrite.engine.type.SqlType.Kind;
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.planner.source.TextSource;
+import dev.stagewrite.planner.source.text.TextSchema.Trait;
 import dev.stagewrite.sql.analysis.AnalysisContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +26,8 @@ import java.util.stream.Collectors;
 
 /**
  * Keeps an inferred type from changing text. A column or field of a CSV or JSON input that a
- * statement assigns to text, or compares with text, is read as its file has it.
+ * statement assigns to text, or compares with text, is read as its file has it. That type applies
+ * to the whole statement, so a statement is refused if it would change any other use.
  */
 public final class TextRetyper {
   private final Map<String, InputSource> sources;
@@ -34,6 +37,20 @@ public final class TextRetyper {
 
   /** The values whose inferred type the statement needs. */
   private final Set<List<String>> typedPaths = new HashSet<>();
+
+  /** The structs and lists of which the statement reads a part. */
+  private final Set<List<String>> containerPaths = new HashSet<>();
+
+  /** The values that are used as SQL values, whose strings the type JSON would quote. */
+  private final Set<List<String>> nonJsonPaths = new HashSet<>();
+
+  /** The values that are compared with text, for which not even canonical text is enough. */
+  private final Set<List<String>> textKeyPaths = new HashSet<>();
+
+  /** The values that are results, and are not assigned to a column of a table. */
+  private final Set<List<String>> resultPaths = new HashSet<>();
+
+  private final List<StagewriteException> refusals = new ArrayList<>();
 
   private TextRetyper(Map<String, InputSource> sources) {
     this.sources = sources;
@@ -115,21 +132,30 @@ public final class TextRetyper {
   /** Returns whether there is one. */
   private boolean findNewTypes(Probe probe) {
     OriginTracer tracer = new OriginTracer(probe.query());
-    tracer.getOperandOrigins().stream()
-        .filter(Origin::isStored)
-        .forEach(origin -> typedPaths.add(origin.path()));
-    for (int index = 0; index < probe.targets().size(); index++) {
+    tracer.getSubscriptedOrigins().forEach(this::checkSubscript);
+    addPaths(tracer.getOperandOrigins(), typedPaths);
+    addPaths(tracer.getContainerOrigins(), containerPaths);
+    addPaths(tracer.getTextOperandOrigins(), nonJsonPaths);
+    Set<Origin> printedOrigins = new HashSet<>();
+    for (int index = 0; index < tracer.getResultCount(); index++) {
       for (Origin origin : tracer.getResultOrigins(index)) {
-        Optional<SqlType> target = probe.targets().get(index);
+        Optional<SqlType> target =
+            index < probe.targets().size() ? probe.targets().get(index) : Optional.empty();
         for (String name : origin.position()) {
           target = target.flatMap(type -> ValueConversion.findChildType(type, name));
         }
-        target.ifPresent(
-            type ->
-                findInferredType(origin)
-                    .ifPresent(inferred -> addAssignment(origin.path(), inferred, type)));
+        if (target.isEmpty()) {
+          addPaths(Set.of(origin), resultPaths);
+        } else if (origin.isStored()) {
+          SqlType type = target.get();
+          findInferredType(origin.path())
+              .ifPresent(inferred -> addAssignment(origin.path(), inferred, type));
+        } else if (target.get().getKind() == Kind.VARCHAR) {
+          printedOrigins.add(origin);
+        }
       }
     }
+    nonJsonPaths.addAll(resultPaths);
     Set<List<String>> assignedPaths = Set.copyOf(newTypes.keySet());
     for (Set<Origin> origins : tracer.getComparedOrigins()) {
       for (Origin origin : origins) {
@@ -137,39 +163,137 @@ public final class TextRetyper {
             .ifPresent(inferred -> addComparison(origin, inferred, origins, assignedPaths));
       }
     }
-    tracer.getDocumentOrigins().forEach(origin -> addDocument(origin, tracer));
+    Set<List<String>> joinedPaths = new HashSet<>();
+    for (Set<Origin> origins : tracer.getEquatedOrigins()) {
+      addPaths(origins, nonJsonPaths);
+      addEquality(origins, joinedPaths);
+      if (origins.stream().anyMatch(origin -> origin.isStored() && origin.isText())) {
+        printedOrigins.addAll(origins);
+      }
+    }
+    printedOrigins.forEach(this::addPrinting);
+    // The inferred type gives the same text, and keeps the meaning of the other uses.
+    newTypes
+        .keySet()
+        .removeIf(
+            path ->
+                hasTrait(path, Trait.CANONICAL_TEXT)
+                    && !textKeyPaths.contains(path)
+                    && (hasConflict(path, requireNonNull(newTypes.get(path)))
+                        || joinedPaths.contains(path)));
+    // A branch of a UNION or CASE must keep the type of the other branches.
+    Set<List<String>> comparedPaths = new HashSet<>();
+    tracer.getComparedOrigins().forEach(origins -> addPaths(origins, comparedPaths));
+    tracer.getDocumentOrigins().stream()
+        .filter(origin -> !overlapsAny(origin.path(), comparedPaths))
+        .forEach(this::addDocument);
     return !newTypes.isEmpty();
   }
 
-  /** An object that is only used as JSON needs no inferred fields, which would respell values. */
-  private void addDocument(Origin origin, OriginTracer tracer) {
-    if (origin.position().isEmpty()
-        && findInferredType(origin).isPresent()
-        && tracer
-            .streamUsedOrigins()
-            .noneMatch(used -> used.isStored() && overlapsPath(used.path(), origin.path()))) {
-      newTypes.put(origin.path(), JsonColumns.JSON);
+  private static void addPaths(Set<Origin> origins, Set<List<String>> paths) {
+    origins.stream().filter(Origin::isStored).forEach(origin -> paths.add(origin.path()));
+  }
+
+  private boolean hasTrait(List<String> path, Trait trait) {
+    return sources.get(path.get(0)) instanceof TextSource source
+        && source.hasTrait(path.subList(1, path.size()), trait);
+  }
+
+  private StagewriteException createAmbiguity(List<String> path, String reason) {
+    TextSource source = (TextSource) requireNonNull(sources.get(path.get(0)));
+    return source.createAmbiguity(
+        findColumn(source.getColumns(), path.get(1)).orElseThrow().name(), reason);
+  }
+
+  /** A field of a struct is a SQL value, but one of JSON is JSON, whose strings have quotes. */
+  private void checkSubscript(Origin origin) {
+    if (origin.isStored() && hasTrait(origin.path(), Trait.TOO_MANY_FIELDS)) {
+      refusals.add(
+          createAmbiguity(
+              origin.path(),
+              "it has too many nested keys for a struct, and a dot or a subscript on JSON keeps the quotes of a string, unlike ->>"));
     }
   }
 
-  private static boolean overlapsPath(List<String> first, List<String> second) {
-    return Origin.startsWith(first, second) || Origin.startsWith(second, first);
+  /** Equal numbers or dates of two inputs can differ as text. */
+  private void addEquality(Set<Origin> origins, Set<List<String>> joinedPaths) {
+    Set<List<String>> paths =
+        origins.stream()
+            .filter(origin -> !origin.isText() && findInferredType(origin).isPresent())
+            .map(Origin::path)
+            .collect(Collectors.toSet());
+    if (paths.size() > 1) {
+      joinedPaths.addAll(paths);
+      if (!paths.stream().allMatch(path -> hasTrait(path, Trait.CANONICAL_TEXT))
+          || paths.stream().map(this::findInferredType).distinct().count() > 1) {
+        typedPaths.addAll(paths);
+      }
+    }
+  }
+
+  /** A number that is cast to text may be a code. The cast of a date asks for its ISO form. */
+  private void addPrinting(Origin origin) {
+    List<String> path = origin.path();
+    if (origin.kind() == Origin.Kind.PRINTED
+        && findInferredType(path).filter(TextRetyper::isNumber).isPresent()) {
+      setNewType(path, SqlType.VARCHAR);
+      if (overlapsAny(path, resultPaths) && !textKeyPaths.contains(path)) {
+        typedPaths.add(path);
+      }
+    }
+  }
+
+  /** An object that is only used as JSON needs no inferred fields, which would respell values. */
+  private void addDocument(Origin origin) {
+    List<String> path = origin.path();
+    if (origin.position().isEmpty()
+        && findInferredType(origin).isPresent()
+        && !newTypes.containsKey(path)
+        && !hasConflict(path, JsonColumns.JSON)) {
+      newTypes.put(path, JsonColumns.JSON);
+    }
+  }
+
+  private void setNewType(List<String> path, SqlType type) {
+    SqlType previous = newTypes.put(path, type);
+    if (previous != null && !previous.equals(type)) {
+      typedPaths.add(path);
+    }
+  }
+
+  private static boolean isNumber(SqlType type) {
+    return type.isInteger() || type.isFloatingPoint() || type.getKind() == Kind.DECIMAL;
+  }
+
+  private static boolean overlapsAny(List<String> path, Set<List<String>> others) {
+    return others.stream()
+        .anyMatch(other -> Origin.startsWith(path, other) || Origin.startsWith(other, path));
   }
 
   private void addAssignment(List<String> path, SqlType inferred, SqlType target) {
-    if (inferred.equals(SqlType.NULL) || inferred.getKind() == Kind.VARCHAR) {
+    boolean isJson = ((TextSource) requireNonNull(sources.get(path.get(0)))).isJson();
+    if (target.getKind() != Kind.JSON && inferred.getChildren().isEmpty()) {
+      nonJsonPaths.add(path);
+    }
+    if (inferred.equals(SqlType.NULL)
+        || (inferred.getKind() == Kind.VARCHAR && !(isJson && target.getKind() == Kind.JSON))) {
       return;
+    }
+    if (inferred.getKind() == Kind.VARCHAR && hasTrait(path, Trait.SERIALIZED_JSON)) {
+      refusals.add(
+          createAmbiguity(
+              path,
+              "its strings look like serialized JSON, which a JSON column gets parsed from the type VARCHAR, and as strings from the type JSON"));
     }
     if (inferred.getKind() == Kind.JSON) {
       // An object without keys, or with very many, has no inferred fields.
       if (!target.getChildren().isEmpty() && TextSource.canReadJsonAs(target)) {
-        newTypes.put(path, target);
+        setNewType(path, target);
       }
     } else if (target.getKind() == Kind.VARCHAR) {
-      newTypes.put(path, SqlType.VARCHAR);
+      setNewType(path, SqlType.VARCHAR);
     } else if (target.getKind() == Kind.JSON) {
-      boolean isJson = ((TextSource) requireNonNull(sources.get(path.get(0)))).isJson();
-      newTypes.put(path, isJson ? target : SqlType.VARCHAR);
+      setNewType(path, isJson ? target : SqlType.VARCHAR);
     } else if (inferred.getChildren().isEmpty()) {
       typedPaths.add(path);
     } else {
@@ -186,16 +310,15 @@ public final class TextRetyper {
     if (inferred.equals(SqlType.NULL) || inferred.getKind() == Kind.JSON || origin.isText()) {
       return;
     }
-    boolean isNumber =
-        inferred.isInteger() || inferred.isFloatingPoint() || inferred.getKind() == Kind.DECIMAL;
     for (Origin other : origins) {
       if (!other.position().equals(origin.position())) {
         continue;
       }
       if (other.isText() && other.kind() != Origin.Kind.LITERAL) {
-        newTypes.put(origin.path(), SqlType.VARCHAR);
+        setNewType(origin.path(), SqlType.VARCHAR);
+        textKeyPaths.add(origin.path());
         // Equal dates often differ as text, so only the user can choose the comparison.
-        if (!isNumber && !assignedPaths.contains(origin.path())) {
+        if (!isNumber(inferred) && !assignedPaths.contains(origin.path())) {
           typedPaths.add(origin.path());
         }
       } else if (other.isText() ? !inferred.isInteger() : findInferredType(other).isEmpty()) {
@@ -205,8 +328,11 @@ public final class TextRetyper {
   }
 
   private Optional<SqlType> findInferredType(Origin origin) {
-    List<String> path = origin.path();
-    if (!origin.isStored() || !(sources.get(path.get(0)) instanceof TextSource source)) {
+    return origin.isStored() ? findInferredType(origin.path()) : Optional.empty();
+  }
+
+  private Optional<SqlType> findInferredType(List<String> path) {
+    if (!(sources.get(path.get(0)) instanceof TextSource source)) {
       return Optional.empty();
     }
     Optional<SqlType> type =
@@ -226,6 +352,9 @@ public final class TextRetyper {
   }
 
   private void replaceSources() {
+    if (!refusals.isEmpty()) {
+      throw refusals.get(0);
+    }
     for (String name :
         newTypes.keySet().stream().map(path -> path.get(0)).collect(Collectors.toSet())) {
       TextSource source = (TextSource) requireNonNull(sources.get(name));
@@ -234,7 +363,11 @@ public final class TextRetyper {
         List<String> path = Origin.appendName(List.of(name), column.name());
         SqlType type = replaceTypes(path, column.type());
         if (!type.equals(column.type())) {
-          if (hasConflict(path)) {
+          if (newTypes.entrySet().stream()
+              .anyMatch(
+                  entry ->
+                      Origin.startsWith(entry.getKey(), path)
+                          && hasConflict(entry.getKey(), entry.getValue()))) {
             throw source.createTypeConflict(column, type);
           }
           typesByName.put(column.name(), type);
@@ -244,10 +377,11 @@ public final class TextRetyper {
     }
   }
 
-  private boolean hasConflict(List<String> columnPath) {
-    return newTypes.keySet().stream()
-        .filter(path -> Origin.startsWith(path, columnPath))
-        .anyMatch(path -> typedPaths.stream().anyMatch(typed -> overlapsPath(path, typed)));
+  /** Returns whether {@code newType} at {@code path} would change another use of the value. */
+  private boolean hasConflict(List<String> path, SqlType newType) {
+    return overlapsAny(path, typedPaths)
+        || containerPaths.stream().anyMatch(container -> Origin.startsWith(container, path))
+        || (newType.equals(JsonColumns.JSON) && overlapsAny(path, nonJsonPaths));
   }
 
   private SqlType replaceTypes(List<String> path, SqlType type) {

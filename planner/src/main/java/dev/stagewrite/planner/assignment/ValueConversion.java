@@ -5,9 +5,11 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.engine.type.SqlType.Kind;
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.sql.rewrite.Let;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -16,11 +18,12 @@ import java.util.StringJoiner;
  * Prints the conversion of one value to the type of {@code column}. Its stored parts arrive equal,
  * or the job fails. Its computed parts are cast, and so rounded.
  */
-record ValueConversion(Column column, Set<Origin> origins) {
+record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Column>> inputs) {
   /** Every decimal of this many digits is the shortest form of its DOUBLE. */
   private static final int DOUBLE_DIGIT_COUNT = 15;
 
   private static final String SUBMICROSECOND_PATTERN = "\\.\\d{6}0*[1-9]";
+  private static final String LONG_FRACTION_PATTERN = "\"\\s*:\\s*-?\\d[\\d.]{16}";
   private static final String OFFSET_PATTERN = ":\\d\\d[.\\d]*\\s*(UTC|GMT)?[-+][0:]*[1-9]";
 
   /** Returns the SQL of {@code value}, which has {@code type}, in the column's type. */
@@ -60,11 +63,24 @@ record ValueConversion(Column column, Set<Origin> origins) {
           ? formatStruct(value, source, target, position)
           : formatCollection(value, source, target, position);
     }
-    if (origins.stream()
-            .noneMatch(
-                origin -> origin.isStored() && Origin.startsWith(position, origin.position()))
-        || isWidening(source, target)) {
+    if (!needsCheck(source, target, position)) {
       return value;
+    }
+    if (source.getKind() == Kind.JSON
+        && target.getKind() == Kind.MAP
+        && target.getChildren().get(1).type().getChildren().isEmpty()) {
+      SqlType textMap =
+          target.mapChildren(child -> child.equals(JsonColumns.JSON) ? child : SqlType.VARCHAR);
+      String map =
+          "CASE WHEN regexp_matches(%1$s::VARCHAR, %2$s) THEN error(%3$s) ELSE CAST(%1$s AS %4$s) END"
+              .formatted(
+                  value,
+                  Sql.quoteLiteral(LONG_FRACTION_PATTERN),
+                  Sql.quoteLiteral(
+                      "Column '%s' has a JSON number of more than 15 digits, which its conversion to %s can round. Write CAST(... AS %s) in the statement"
+                          .formatted(formatName(position), target, column.type())),
+                  textMap);
+      return formatPart(map, textMap, target, position);
     }
     if (!target.getChildren().isEmpty()) {
       throw StagewriteException.ofInvalidInput(
@@ -72,6 +88,57 @@ record ValueConversion(Column column, Set<Origin> origins) {
           formatName(position), source, target, column.type());
     }
     return formatScalar(value, source, target, position);
+  }
+
+  /**
+   * No row shows whether its value was stored or computed. So all rows are checked, unless the
+   * types of the stored ones exclude rounding.
+   */
+  private boolean needsCheck(SqlType source, SqlType target, List<String> position) {
+    List<Origin> stored =
+        origins.stream()
+            .filter(origin -> origin.isStored() && Origin.startsWith(position, origin.position()))
+            .toList();
+    if (stored.isEmpty() || isWidening(source, target)) {
+      return false;
+    }
+    return excludesRounding(source, target)
+        || origins.size() == stored.size()
+        || !stored.stream()
+            .allMatch(
+                origin ->
+                    findStoredType(origin, position)
+                        .filter(type -> excludesRounding(type, target))
+                        .isPresent());
+  }
+
+  private Optional<SqlType> findStoredType(Origin origin, List<String> position) {
+    List<String> path = origin.path();
+    Optional<SqlType> type =
+        inputs.getOrDefault(path.get(0), List.of()).stream()
+            .filter(input -> SqlTypes.isSameName(input.name(), path.get(1)))
+            .findFirst()
+            .map(Column::type);
+    List<String> names = new ArrayList<>(path.subList(2, path.size()));
+    names.addAll(position.subList(origin.position().size(), position.size()));
+    for (String name : names) {
+      // The keys and the values of a map have one position.
+      type =
+          type.filter(parent -> parent.getKind() != Kind.MAP)
+              .flatMap(parent -> findChildType(parent, name));
+    }
+    return type;
+  }
+
+  /** Returns whether a cast from {@code source} to {@code target} is exact or fails. */
+  private static boolean excludesRounding(SqlType source, SqlType target) {
+    return source.equals(target)
+        || isWidening(source, target)
+        || (isExact(source) && isExact(target) && getScale(source) <= getScale(target));
+  }
+
+  private static int getScale(SqlType type) {
+    return type.getKind() == Kind.DECIMAL ? type.getScale() : 0;
   }
 
   private String formatStruct(String value, SqlType source, SqlType target, List<String> position) {
@@ -150,15 +217,33 @@ record ValueConversion(Column column, Set<Origin> origins) {
     } else {
       condition = formatTryCast(converted, source) + " = " + value;
     }
-    return "CASE WHEN %1$s IS NULL OR %2$s THEN %3$s ELSE error(%4$s || %1$s::VARCHAR || %5$s) END"
+    String error =
+        "error(%s || %s::VARCHAR || %s)"
+            .formatted(
+                Sql.quoteLiteral("Column '" + formatName(position) + "' has the value "),
+                value,
+                Sql.quoteLiteral(
+                    ", which the table's type %s cannot store without loss. Correct the value or the column's type, or round it with CAST(... AS %s) in the statement"
+                        .formatted(target, column.type())));
+    String plainPattern = source.getKind() == Kind.VARCHAR ? formatPlainPattern(target) : "";
+    return "CASE %sWHEN %s IS NULL OR %s THEN %s ELSE %s END"
         .formatted(
+            plainPattern.isEmpty()
+                ? ""
+                : "WHEN regexp_full_match(%s, '%s') THEN coalesce(%s, %s) "
+                    .formatted(value, plainPattern, converted, error),
             value,
             condition,
             converted,
-            Sql.quoteLiteral("Column '" + formatName(position) + "' has the value "),
-            Sql.quoteLiteral(
-                ", which the table's type %s cannot store without loss. Correct the value or the column's type, or round it with CAST(... AS %s) in the statement"
-                    .formatted(target, column.type())));
+            error);
+  }
+
+  /** Matches numbers that {@code target} cannot round, which need no comparison of their digits. */
+  private static String formatPlainPattern(SqlType target) {
+    if (isExact(target)) {
+      return getScale(target) == 0 ? "-?\\d+" : "-?\\d+(?:\\.\\d{1," + getScale(target) + "})?";
+    }
+    return target.getKind() == Kind.DOUBLE ? "-?[\\d.]{1," + DOUBLE_DIGIT_COUNT + "}" : "";
   }
 
   /** DuckDB parses text by rounding its digits, and by dropping a time, a date or an offset. */

@@ -163,6 +163,11 @@ public final class TextSource implements InputSource {
         .toList();
   }
 
+  /** Returns whether the sample at {@code path}, of folded names, has {@code trait}. */
+  public boolean hasTrait(List<String> path, TextSchema.Trait trait) {
+    return schema.traits().get(path) == trait;
+  }
+
   public boolean isJson() {
     return options.kind() == TextFormat.Kind.JSON;
   }
@@ -204,6 +209,7 @@ public final class TextSource implements InputSource {
             ambiguities,
             schema.dialects(),
             schema.textReasons(),
+            schema.traits(),
             schema.header()),
         new TextFormat(
             format.kind(),
@@ -219,13 +225,25 @@ public final class TextSource implements InputSource {
    */
   public StagewriteException createTypeConflict(Column column, SqlType textType) {
     return StagewriteException.ofInvalidInput(
-        "Column '%s' of %s input '%s' is ambiguous: the statement assigns it to text or compares it with text, which its inferred type %s can change. Pass %s for the file's own characters, or %s for the converted values",
+        "Column '%s' of %s input '%s' is ambiguous: the statement assigns it to text or JSON, or compares it with text, but also uses its inferred type %s, which can change that text. Pass %s for the file's own characters%s, or %s for the converted values",
         column.name(),
         options.kind(),
         options.inputName(),
         column.type(),
         options.formatTypeArgument(column.name(), formatDeclaredType(textType)),
+        column.type().getChildren().isEmpty() ? "" : " (read a field of such text with ->>)",
         options.formatTypeArgument(column.name(), formatDeclaredType(column.type())));
+  }
+
+  /** Returns the refusal of the column {@code name}, for which only the user can choose a type. */
+  public StagewriteException createAmbiguity(String name, String reason) {
+    return StagewriteException.ofInvalidInput(
+        "Column '%s' of %s input '%s' is ambiguous: %s. Declare its type with %s",
+        name,
+        options.kind(),
+        options.inputName(),
+        reason,
+        options.formatTypeArgument(name, "TYPE"));
   }
 
   private static String formatDeclaredType(SqlType type) {

@@ -6,6 +6,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.TextFile;
@@ -20,6 +21,7 @@ import dev.stagewrite.input.text.csv.CsvRows;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,9 +31,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Infers the schema of a CSV input. All files must have the same column names, in any order. */
 final class CsvSchemaBuilder {
+  /** Above the number of canonical spellings of any type; bounds the heap. */
+  private static final int MAXIMUM_SPELLING_COUNT = 80;
+
+  private static final Pattern DIGIT_PATTERN = Pattern.compile("[1-9]|(?<=[\\d.]|\\d-)0");
+
   private final TextOptions options;
   private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
 
@@ -43,6 +51,9 @@ final class CsvSchemaBuilder {
 
   /** The files whose sample shows more than their head, from which a worker would detect less. */
   private final List<FileFormats> largeFiles = new ArrayList<>();
+
+  /** By column, the sampled values with every digit but a leading zero replaced by 1. */
+  private final Map<String, Set<String>> spellingsByName = new HashMap<>();
 
   private boolean hasTitleRows;
   private boolean areAllCellsQuoted = true;
@@ -91,7 +102,23 @@ final class CsvSchemaBuilder {
     Map<String, TextFormat.Dialect> dialects = new TreeMap<>();
     largeFiles.forEach(
         file -> dialects.put(file.location.uri(), describeDialect(file, typedColumns)));
-    return new TextSchema(typedColumns, ambiguities, dialects, textReasons, evaluateHeader());
+    Map<List<String>, TextSchema.Trait> traits = new HashMap<>();
+    for (Column column : typedColumns) {
+      Set<String> spellings = spellingsByName.getOrDefault(column.name(), Set.of());
+      if (spellings.size() < MAXIMUM_SPELLING_COUNT
+          && ValueSummary.isCanonical(column.type(), spellings.stream(), sampler.isComplete())) {
+        traits.put(List.of(SqlTypes.foldName(column.name())), TextSchema.Trait.CANONICAL_TEXT);
+      }
+    }
+    return new TextSchema(
+        typedColumns, ambiguities, dialects, textReasons, traits, evaluateHeader());
+  }
+
+  private void addSpelling(String name, String text) {
+    Set<String> spellings = spellingsByName.computeIfAbsent(name, unused -> new HashSet<>());
+    if (spellings.size() < MAXIMUM_SPELLING_COUNT) {
+      spellings.add(DIGIT_PATTERN.matcher(text).replaceAll("1"));
+    }
   }
 
   private static FileSample samplePart(
@@ -154,6 +181,7 @@ final class CsvSchemaBuilder {
           CsvColumn column = columns.computeIfAbsent(name, unused -> new CsvColumn(name, options));
           for (ValueSample.Example example : values.listExamples()) {
             keptNames.add(name);
+            addSpelling(name, example.getText());
             areAllCellsQuoted &= example.isQuoted();
           }
           options

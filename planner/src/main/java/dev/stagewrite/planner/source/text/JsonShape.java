@@ -42,6 +42,8 @@ final class JsonShape {
   private static final Pattern ISO_PATTERN =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d.*)?");
 
+  private static final Pattern SERIALIZED_PATTERN = Pattern.compile("^\\s*[\\[{]");
+
   private final int depth;
 
   /** The shape of the column that has this value. */
@@ -49,6 +51,8 @@ final class JsonShape {
 
   /** In the shape of a column, the number of its fields at any depth. */
   private int nestedFieldCount;
+
+  private boolean hasTooManyFields;
 
   private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
   private final Map<String, JsonShape> fields = new LinkedHashMap<>();
@@ -95,11 +99,15 @@ final class JsonShape {
     }
     List<Column> columns = new ArrayList<>();
     Map<String, String> ambiguities = new HashMap<>();
+    Map<List<String>, TextSchema.Trait> traits = new HashMap<>();
     rows.fields.forEach(
         (name, shape) -> {
           SqlType type =
               options.findType(name).orElseGet(() -> shape.inferType(sampler.isComplete()));
           columns.add(new Column(name, type));
+          if (options.findType(name).isEmpty()) {
+            shape.addTraits(List.of(SqlTypes.foldName(name)), type, sampler.isComplete(), traits);
+          }
           if (options.findType(name).isEmpty() && shape.mixesNumbersAndStrings()) {
             ambiguities.put(
                 name,
@@ -112,7 +120,32 @@ final class JsonShape {
           }
         });
     return new TextSchema(
-        columns, ambiguities, Map.of(), Map.of(), TextSchema.HeaderEvidence.CERTAIN);
+        columns, ambiguities, Map.of(), Map.of(), traits, TextSchema.HeaderEvidence.CERTAIN);
+  }
+
+  private void addTraits(
+      List<String> path,
+      SqlType type,
+      boolean isComplete,
+      Map<List<String>, TextSchema.Trait> traits) {
+    List<String> texts = scalars.listExamples().stream().map(ValueSample.Example::getText).toList();
+    if (hasTooManyFields) {
+      traits.put(path, TextSchema.Trait.TOO_MANY_FIELDS);
+    } else if (ValueSummary.isCanonical(type, texts.stream(), isComplete)) {
+      traits.put(path, TextSchema.Trait.CANONICAL_TEXT);
+    } else if (texts.stream().anyMatch(SERIALIZED_PATTERN.asPredicate())) {
+      traits.put(path, TextSchema.Trait.SERIALIZED_JSON);
+    }
+    boolean isStruct = type.getKind() == SqlType.Kind.STRUCT;
+    for (SqlType.Field child : type.getChildren()) {
+      String name = isStruct ? SqlTypes.foldName(child.name()) : TextSchema.ELEMENT;
+      (isStruct ? getField(child.name()) : getElement())
+          .addTraits(
+              Stream.concat(path.stream(), Stream.of(name)).toList(),
+              child.type(),
+              isComplete,
+              traits);
+    }
   }
 
   private boolean mixesNumbersAndStrings() {
@@ -180,16 +213,39 @@ final class JsonShape {
     JsonShape field = fields.get(key);
     if (field == null) {
       field = new JsonShape(this);
-      if (depth > 0 && ++column.nestedFieldCount > MAXIMUM_COLUMN_COUNT) {
+      if (depth > 0 && kinds.contains(Kind.OTHER)) {
+        return createDetachedShape();
+      } else if (fields.size() >= (depth == 0 ? MAXIMUM_COLUMN_COUNT : MAXIMUM_FIELD_COUNT)) {
+        kinds.add(Kind.OTHER);
+        if (depth > 0) {
+          // The fields of a value that stays JSON are no part of the column's type.
+          column.nestedFieldCount -= countFields();
+          fields.clear();
+        }
+        return createDetachedShape();
+      } else if (depth > 0 && ++column.nestedFieldCount > MAXIMUM_COLUMN_COUNT) {
         // A map of maps can have few keys at each level, but more fields than a query can hold.
         column.kinds.add(Kind.OTHER);
-      } else if (fields.size() < (depth == 0 ? MAXIMUM_COLUMN_COUNT : MAXIMUM_FIELD_COUNT)) {
-        fields.put(key, field);
+        column.hasTooManyFields = true;
       } else {
-        kinds.add(Kind.OTHER);
+        fields.put(key, field);
       }
     }
     return field;
+  }
+
+  /** Returns a shape that skips its values, and whose fields count for no column. */
+  private static JsonShape createDetachedShape() {
+    JsonShape shape = new JsonShape(new JsonShape(null));
+    shape.kinds.addAll(List.of(Kind.OBJECT, Kind.OTHER));
+    return shape;
+  }
+
+  private int countFields() {
+    return fields.size()
+        + Stream.concat(fields.values().stream(), Stream.ofNullable(element))
+            .mapToInt(JsonShape::countFields)
+            .sum();
   }
 
   private JsonShape getElement() {
@@ -204,6 +260,7 @@ final class JsonShape {
     if (!scalars.isFull()) {
       scalars.addSample(later.scalars);
     }
+    hasTooManyFields |= later.hasTooManyFields;
     later.fields.forEach((key, field) -> getField(key).addShape(field));
     if (later.element != null) {
       getElement().addShape(later.element);

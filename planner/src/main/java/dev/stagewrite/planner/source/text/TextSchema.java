@@ -13,6 +13,7 @@ import java.util.Map;
  *
  * @param columns the stored columns; one without a value has the type NULL
  * @param ambiguities by column, the message that refuses a query that reads it
+ * @param traits by the folded names of a column and its fields
  * @param header the evidence that the first row is no data row
  */
 public record TextSchema(
@@ -20,7 +21,23 @@ public record TextSchema(
     Map<String, String> ambiguities,
     Map<String, TextFormat.Dialect> dialects,
     Map<String, TextFormat.TextReason> textReasons,
+    Map<List<String>, Trait> traits,
     HeaderEvidence header) {
+  /** Stands for the elements of a list in a key of {@link #traits}. */
+  public static final String ELEMENT = "[]";
+
+  /** A property of the sampled values that their inferred type does not show. */
+  public enum Trait {
+    /** Each is an integer, a date or a decimal that its type prints with the same characters. */
+    CANONICAL_TEXT,
+
+    /** A JSON string starts like a serialized object or array. */
+    SERIALIZED_JSON,
+
+    /** The objects have the type JSON only because they have too many nested keys in total. */
+    TOO_MANY_FIELDS
+  }
+
   /** How well the files and options show that no data row was taken for a header. */
   public enum HeaderEvidence {
     /** An option states it, or the format has no header. */

@@ -7,6 +7,8 @@ import dev.stagewrite.input.text.ValueFormat;
 import java.math.BigDecimal;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the type that holds a set of parsed values without loss. */
@@ -33,6 +35,21 @@ final class ValueSummary {
   static int measureScale(ValueFormat.Value value) {
     int pointIndex = value.text().indexOf('.');
     return pointIndex < 0 ? 0 : value.text().length() - pointIndex - 1;
+  }
+
+  /**
+   * Returns whether {@code type} prints each of {@code texts} unchanged. A decimal outside an
+   * incomplete sample often has another scale.
+   */
+  static boolean isCanonical(SqlType type, Stream<String> texts, boolean isComplete) {
+    String pattern =
+        switch (type.getKind()) {
+          case BIGINT -> "0|-?[1-9]\\d*";
+          case DATE -> "\\d{4}-\\d\\d-\\d\\d";
+          case DECIMAL -> isComplete ? "-?(0|[1-9]\\d*)\\.\\d{" + type.getScale() + "}" : "";
+          default -> "";
+        };
+    return !pattern.isEmpty() && texts.allMatch(Pattern.compile(pattern).asMatchPredicate());
   }
 
   /** Adds a value, or text if {@code value} is null. */
