@@ -149,6 +149,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [store-load](store-load.md) | Sending large files to the least busy store nodes gained nothing on 16 nodes, and was removed. |
 | [store-damage](store-damage.md) | Snapshot checksums and a store id keep one damaged or foreign directory from replacing intact replicas. |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open. |
+| [replica-replacement](replica-replacement.md) | A replica gives up its entries only if both peers hold them. In the model, "both have caught up" alone lost an entry. |
 
 ## Measurements
 
@@ -174,6 +175,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [user-rights-and-job-scopes](user-rights-and-job-scopes.md) | A job's scope carries its user's rights and its vended credentials. |
 | [where-the-time-goes](where-the-time-goes.md) | 308 GB on 128 workers takes 4.0 times its limit. The scans are busy, and the write and the merges wait for the store. |
 | [terabyte-run](terabyte-run.md) | The large deduplication and join on one-core machines. |
+| [cost-of-later-fixes](cost-of-later-fixes.md) | The fixes of 0.5.0 changed neither the nightly suite nor the store's rates by more than the noise. |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of 0.3.0 cost in speed, timed together. |
 
 ## Checks and reviews
