@@ -1,0 +1,25 @@
+"""An append commits again if release 0.1.0 expired its version and its state is lost.
+
+Control: the current release expires the version.
+"""
+
+import shutil
+
+from support.commands import build_append, run_checked, run_command
+from support.releases import build_release
+from support.scenario import directory
+from support.tables import query_table
+
+launcher = build_release("0.1.0")
+table = directory / "invoices"
+for arguments in [
+    build_append(table, 1),
+    ("run", "--table", table, "--sql", "SELECT 1 AS night"),
+    ("expire", "--table", table, "--older-than", 0, "--retain-last", 1),
+    ("gc", "--table", table),
+]:
+    run_checked(*arguments, launcher=launcher)
+shutil.rmtree(table / "_states/night-1")
+run_command(*build_append(table, 1))
+rows = query_table(table, "FROM t")
+assert rows == [(1,)], f"the append committed twice: {rows}"
