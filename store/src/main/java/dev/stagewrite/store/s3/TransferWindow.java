@@ -7,15 +7,21 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs only as many transfers at once as the node's link and disk serve at a useful rate. More
  * would add no throughput, and would starve each other until they time out. The window grows by one
  * with each fast transfer that filled it, and shrinks by one with each slow transfer. Other
- * transfers wait briefly in order, and are then refused (journal/store-overload.md). Thread-safe.
+ * transfers wait briefly, and are then refused. A slow client looks like a slow node, so a free
+ * slot goes to the client with the fewest transfers (journal/store-overload.md). Thread-safe.
  */
 final class TransferWindow {
   /** Marks a client that reads and writes at full speed, and slows down after a refusal. */
@@ -26,11 +32,19 @@ final class TransferWindow {
   /** Below the time for which a client waits for {@code 100 Continue}. */
   private static final long QUEUE_TIMEOUT_MILLIS = 1000;
 
-  /**
-   * Slow clients can fill the window of an idle node. So this many transfers start beyond it after
-   * their wait, and a fast one reopens it.
-   */
+  /** Slow clients can fill the window of an idle node. A fast transfer beyond it reopens it. */
+  private enum SlotKind {
+    REGULAR,
+    /** Beyond the window, for a client address that has no other transfer. */
+    RESERVED,
+    /** Beyond the window, after a wait, because clients can share an address. */
+    TRIAL
+  }
+
+  private static final int MAXIMUM_RESERVED_COUNT = 8;
   private static final int MAXIMUM_TRIAL_COUNT = 2;
+
+  private record Waiter(String clientAddress, Executor executor, Promise<SlotKind> slot) {}
 
   // A transfer is slow if it takes longer than the latency, plus its size at the rate.
   private static final long ALLOWED_LATENCY_MILLIS = 2000;
@@ -38,9 +52,11 @@ final class TransferWindow {
 
   private final TimeSource time;
   private final String kind;
-  private final Queue<Runnable> queue = new ArrayDeque<>();
+  private final Queue<Waiter> queue = new ArrayDeque<>();
+  private final Map<String, Integer> activeCountsByClient = new HashMap<>();
   private int size = MINIMUM_SIZE;
   private int activeCount;
+  private int reservedCount;
   private int trialCount;
 
   /** {@code kind} names the transfers, in the plural. */
@@ -56,6 +72,7 @@ final class TransferWindow {
     }
     Context context = Vertx.currentContext();
     return admitTransfer(
+        request.getHttp().remoteAddress().hostAddress(),
         sizeBytes,
         task -> context.runOnContext(unused -> task.run()),
         () ->
@@ -65,79 +82,117 @@ final class TransferWindow {
   }
 
   /** A transfer that has waited starts on {@code executor}, which must run the caller's timers. */
-  <T> Future<T> admitTransfer(long sizeBytes, Executor executor, Supplier<Future<T>> transfer) {
-    Promise<Boolean> isTrial = Promise.promise();
-    Runnable start = () -> executor.execute(() -> isTrial.complete(false));
-    if (acquireOrEnqueue(start)) {
-      return runTransfer(sizeBytes, false, transfer);
+  <T> Future<T> admitTransfer(
+      String clientAddress, long sizeBytes, Executor executor, Supplier<Future<T>> transfer) {
+    Waiter waiter = new Waiter(clientAddress, executor, Promise.promise());
+    SlotKind freeSlot = acquireOrEnqueue(waiter);
+    if (freeSlot != null) {
+      return runTransfer(clientAddress, sizeBytes, freeSlot, transfer);
     }
-    long timerId = time.setTimer(QUEUE_TIMEOUT_MILLIS, () -> endWait(start, isTrial));
-    return isTrial
+    long timerId = time.setTimer(QUEUE_TIMEOUT_MILLIS, () -> endWait(waiter));
+    return waiter
+        .slot()
         .future()
         .compose(
-            trial -> {
+            slot -> {
               time.cancelTimer(timerId);
-              return runTransfer(sizeBytes, trial, transfer);
+              return runTransfer(clientAddress, sizeBytes, slot, transfer);
             });
   }
 
-  private synchronized boolean acquireOrEnqueue(Runnable start) {
-    if (activeCount < size) {
-      activeCount++;
-      return true;
+  private synchronized @Nullable SlotKind acquireOrEnqueue(Waiter waiter) {
+    SlotKind slot = acquireFreeSlot(waiter.clientAddress());
+    if (slot == null) {
+      queue.add(waiter);
     }
-    queue.add(start);
-    return false;
+    return slot;
   }
 
-  private void endWait(Runnable start, Promise<Boolean> isTrial) {
+  private @Nullable SlotKind acquireFreeSlot(String clientAddress) {
+    if (activeCount >= size
+        && (reservedCount == MAXIMUM_RESERVED_COUNT || getActiveCount(clientAddress) > 0)) {
+      return null;
+    }
+    SlotKind slot = activeCount < size ? SlotKind.REGULAR : SlotKind.RESERVED;
+    updateCounts(clientAddress, slot, 1);
+    return slot;
+  }
+
+  private int getActiveCount(String clientAddress) {
+    return activeCountsByClient.getOrDefault(clientAddress, 0);
+  }
+
+  private void updateCounts(String clientAddress, SlotKind slot, int delta) {
+    activeCount += delta;
+    reservedCount += slot == SlotKind.RESERVED ? delta : 0;
+    trialCount += slot == SlotKind.TRIAL ? delta : 0;
+    activeCountsByClient.merge(clientAddress, delta, Integer::sum);
+    activeCountsByClient.remove(clientAddress, 0);
+  }
+
+  private void endWait(Waiter waiter) {
     boolean isAdmitted;
     int limit;
     synchronized (this) {
-      if (!queue.remove(start)) {
+      if (!queue.remove(waiter)) {
         return;
       }
       limit = size;
       isAdmitted = trialCount < MAXIMUM_TRIAL_COUNT;
       if (isAdmitted) {
-        trialCount++;
-        activeCount++;
+        updateCounts(waiter.clientAddress(), SlotKind.TRIAL, 1);
       }
     }
     if (isAdmitted) {
-      isTrial.complete(true);
+      waiter.slot().complete(SlotKind.TRIAL);
     } else {
-      isTrial.fail(
-          Failures.createOverloaded(
-              "the node is at its limit of "
-                  + limit
-                  + " concurrent "
-                  + kind
-                  + " at their current speed"));
+      waiter
+          .slot()
+          .fail(
+              Failures.createOverloaded(
+                  "the node is at its limit of "
+                      + limit
+                      + " concurrent "
+                      + kind
+                      + " at their current speed"));
     }
   }
 
-  private <T> Future<T> runTransfer(long sizeBytes, boolean isTrial, Supplier<Future<T>> transfer) {
+  private <T> Future<T> runTransfer(
+      String clientAddress, long sizeBytes, SlotKind slot, Supplier<Future<T>> transfer) {
     long deadlineMillis =
         time.getMillis() + ALLOWED_LATENCY_MILLIS + sizeBytes / MINIMUM_BYTES_PER_MILLI;
     return Future.succeededFuture()
         .compose(unused -> transfer.get())
         .andThen(
-            result -> endTransfer(isTrial, time.getMillis() > deadlineMillis, result.succeeded()));
+            result ->
+                endTransfer(
+                    clientAddress, slot, time.getMillis() > deadlineMillis, result.succeeded()));
   }
 
-  private synchronized void endTransfer(boolean isTrial, boolean isSlow, boolean hasSucceeded) {
+  private synchronized void endTransfer(
+      String clientAddress, SlotKind slot, boolean isSlow, boolean hasSucceeded) {
     if (isSlow) {
       size = Math.max(MINIMUM_SIZE, Math.min(size, activeCount) - 1);
     } else if (hasSucceeded) {
       size = Math.max(size, activeCount + 1);
     }
-    activeCount--;
-    if (isTrial) {
-      trialCount--;
-    }
-    for (; activeCount < size && !queue.isEmpty(); activeCount++) {
-      queue.remove().run();
+    updateCounts(clientAddress, slot, -1);
+    startWaiters();
+  }
+
+  private void startWaiters() {
+    while (!queue.isEmpty()) {
+      // Among equal counts, this is the earliest waiter.
+      Waiter waiter =
+          Collections.min(
+              queue, Comparator.comparingInt(each -> getActiveCount(each.clientAddress())));
+      SlotKind slot = acquireFreeSlot(waiter.clientAddress());
+      if (slot == null) {
+        return;
+      }
+      queue.remove(waiter);
+      waiter.executor().execute(() -> waiter.slot().complete(slot));
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.stagewrite.store.peer.SimulatedTime;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,12 @@ class TransferWindowTest {
   private int peakCount;
 
   private Future<String> startTransfer(LongSupplier durationMillis) {
+    return startTransfer("client", durationMillis);
+  }
+
+  private Future<String> startTransfer(String clientAddress, LongSupplier durationMillis) {
     return window.admitTransfer(
+        clientAddress,
         SIZE_BYTES,
         task -> time.setTimer(0, task),
         () -> {
@@ -58,6 +64,26 @@ class TransferWindowTest {
     peakCount = 0;
     time.runUntil(Future.join(startTransfers(200, 20_000)));
     assertThat(peakCount).isEqualTo(10);
+  }
+
+  @Test
+  void saturatedNodeBoundsTransfersOfManyClients() {
+    time.runUntil(
+        Future.join(
+            IntStream.range(0, 300)
+                .mapToObj(index -> startTransfer("client" + index, () -> 20_000))
+                .toList()));
+    assertThat(peakCount).isEqualTo(18);
+  }
+
+  @Test
+  void clientPrecedesSlowOneThatHoldsEverySlotAndHasWaiters() {
+    time.runUntil(startTransfers(32, 600_000).get(31));
+    startTransfers(200, 600_000);
+    Future<?> burst =
+        Future.all(Stream.generate(() -> startTransfer("fast", () -> 10)).limit(20).toList());
+    assertThat(time.runUntil(burst)).isLessThan(100);
+    assertThat(burst.succeeded()).isTrue();
   }
 
   @Test
