@@ -33,6 +33,12 @@ public final class PeerClient {
   /** For this long, a call may neither send nor receive a byte. */
   private static final int CALL_TIMEOUT_MILLIS = 10_000;
 
+  /**
+   * The kernel ends a Raft connection whose bytes stay unacknowledged for this long. Only it can
+   * tell a link that drops them from a slow link or disk.
+   */
+  private static final int RAFT_ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 3000;
+
   /** A message is written in such parts, each of which counts as progress. */
   private static final int PART_BYTES = 128 << 10;
 
@@ -79,15 +85,20 @@ public final class PeerClient {
                     .setResolverConfig(
                         new ClientResolverConfig().setMaxKeepAlive(ADDRESS_CACHE_DURATION)))
             .with(new PoolOptions().setHttp1MaxSize(MAXIMUM_CONNECTIONS_PER_PEER))
-            .withConnectHandler(PeerClient::configureConnection)
+            .withConnectHandler(connection -> configureConnection(connection, port))
             .build();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Adding a listener returns its own future.
-  private static void configureConnection(HttpConnection connection) {
+  private static void configureConnection(HttpConnection connection, PeerPort port) {
     PeerServer.configureConnection(connection);
     Channel channel = ((ConnectionBase) connection).channel();
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_LIMIT_BYTES);
+    if (port == PeerPort.RAFT) {
+      channel
+          .config()
+          .setOption(EpollChannelOption.TCP_USER_TIMEOUT, RAFT_ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+    }
     CONNECTION_COUNT.incrementAndGet();
     channel.closeFuture().addListener(unused -> CONNECTION_COUNT.decrementAndGet());
   }

@@ -44,6 +44,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final int followerIndex;
   private final LogRetention retention;
   private boolean reachable = true;
+  private boolean hasLastCallFailed;
   private CompletableFuture<?> concurrentHeartbeat = CompletableFuture.completedFuture(null);
 
   FollowerAppender(
@@ -220,7 +221,8 @@ final class FollowerAppender extends LogAppenderBase {
 
   /**
    * Calls the follower. It counts as alive until the call fails, because it may be waiting for its
-   * disk; reads do not depend on this.
+   * disk; reads do not depend on this. After a failed call, no heartbeat accompanies the next one,
+   * so followers that receive only small messages elect another leader.
    */
   private byte[] callFollower(PeerOperation operation, byte[] content)
       throws ExecutionException, InterruptedException {
@@ -229,7 +231,11 @@ final class FollowerAppender extends LogAppenderBase {
       try {
         byte[] reply = response.get(LIVENESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         getFollower().updateLastRpcResponseTime();
+        hasLastCallFailed = false;
         return reply;
+      } catch (ExecutionException e) {
+        hasLastCallFailed = true;
+        throw e;
       } catch (TimeoutException e) {
         getFollower().updateLastRpcResponseTime();
         sendConcurrentHeartbeat();
@@ -243,7 +249,7 @@ final class FollowerAppender extends LogAppenderBase {
    * relative to that message changes nothing in the follower's log.
    */
   private void sendConcurrentHeartbeat() {
-    if (concurrentHeartbeat.isDone() && isRunning()) {
+    if (!hasLastCallFailed && concurrentHeartbeat.isDone() && isRunning()) {
       AppendEntriesRequestProto request =
           getLeaderState()
               .newAppendEntriesRequestProto(

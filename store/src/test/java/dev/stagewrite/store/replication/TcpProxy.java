@@ -26,6 +26,7 @@ public final class TcpProxy implements AutoCloseable {
   private final AtomicLong idleAtNanos = new AtomicLong(System.nanoTime());
   private volatile long bytesPerSecond = Long.MAX_VALUE;
   private volatile boolean isBlocked;
+  private volatile int maximumReadBytes = Integer.MAX_VALUE;
   private final AtomicReference<String> damagedText = new AtomicReference<>();
 
   private interface Task {
@@ -69,6 +70,11 @@ public final class TcpProxy implements AutoCloseable {
     bytesPerSecond = newBytesPerSecond;
   }
 
+  /** Makes a connection that carries more than {@code sizeBytes} at once stall, and then fail. */
+  void limitMessageSize(int sizeBytes) {
+    maximumReadBytes = sizeBytes;
+  }
+
   public long getCopiedBytes() {
     return copiedBytes.get();
   }
@@ -97,6 +103,10 @@ public final class TcpProxy implements AutoCloseable {
     for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
       while (isBlocked && !listener.isClosed()) {
         Thread.sleep(10);
+      }
+      if (count > maximumReadBytes) {
+        Thread.sleep(600);
+        return;
       }
       waitForLink(count);
       String text = damagedText.get();
