@@ -186,14 +186,15 @@ public final class BodyFiles {
       throw markUnreadable(range.body(), e, true);
     } catch (IOException e) {
       // A repair cannot help a process that can open no file at all.
-      throw canOpenDirectory()
+      throw hasFreeDescriptor()
           ? markUnreadable(range.body(), e, false)
           : Failures.createOverloaded("cannot open body " + range.body().toName() + ": " + e);
     }
   }
 
-  private boolean canOpenDirectory() {
-    try (FileChannel channel = FileChannel.open(directory)) {
+  /** Java does not expose errno, so this opens a file that no failure of a disk affects. */
+  private static boolean hasFreeDescriptor() {
+    try (FileChannel channel = FileChannel.open(Path.of("/dev/null"))) {
       return channel.isOpen();
     } catch (IOException e) {
       return false;

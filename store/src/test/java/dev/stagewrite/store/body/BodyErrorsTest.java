@@ -47,6 +47,17 @@ class BodyErrorsTest implements BodyListener {
   }
 
   @Test
+  void unreadableDirectoryIsNeitherOverloadNorLoss() throws IOException {
+    BodyFiles files = new BodyFiles(root);
+    Path directory = root.resolve("bodies");
+    Files.delete(directory);
+    // Every open through a link to itself fails.
+    Files.createSymbolicLink(directory, directory);
+    assertThatThrownBy(() -> files.readRange(BodyRange.ofWholeBody(BODY)))
+        .matches(e -> Failures.isUnreadable(e) && !Failures.isLost(e));
+  }
+
+  @Test
   void collectorSparesReferencedBody() throws IOException {
     Database.loadLibrary(root);
     BodyCollector collector =
