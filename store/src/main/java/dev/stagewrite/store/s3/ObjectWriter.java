@@ -1,6 +1,5 @@
 package dev.stagewrite.store.s3;
 
-import dev.stagewrite.store.admission.RequestLimiter;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.KeyValueStore.Condition;
 import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
@@ -37,11 +36,8 @@ final class ObjectWriter {
   private final KeyValueStore store;
   private final Buckets buckets;
   private final FaultInjector faults;
-  private final RequestLimiter uploadLimiter;
 
-  ObjectWriter(
-      KeyValueStore store, Buckets buckets, FaultInjector faults, RequestLimiter uploadLimiter) {
-    this.uploadLimiter = uploadLimiter;
+  ObjectWriter(KeyValueStore store, Buckets buckets, FaultInjector faults) {
     this.store = store;
     this.buckets = buckets;
     this.faults = faults;
@@ -71,7 +67,7 @@ final class ObjectWriter {
     ValueWriter writer =
         store.startWrite(
             storeKey, body.getSizeBytes(), WriteHints.parseHeaders(request.getHeaders()));
-    return body.writeTo(writer, uploadLimiter)
+    return body.writeTo(writer)
         // The bucket can be deleted while a long body arrives.
         .compose(verified -> buckets.requireBucket(request.getBucket()).map(verified))
         // In a burst, all requests are admitted before the first body has arrived.

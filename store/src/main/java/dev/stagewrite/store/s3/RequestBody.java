@@ -7,7 +7,6 @@ import dev.stagewrite.store.backend.KeyValueStore.ValueWriter;
 import dev.stagewrite.store.backend.StoreException;
 import dev.stagewrite.store.chunk.ChunkPool;
 import dev.stagewrite.store.chunk.ChunkReceiver;
-import dev.stagewrite.store.state.BodyId;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -32,6 +31,7 @@ final class RequestBody {
   // The backend buffers by itself, and leaves an append incomplete only as backpressure.
   private static final long PENDING_LIMIT_BYTES = 256 << 10;
   private final S3Request request;
+  private final RequestLimiter limiter;
   private final long sizeBytes;
   private final String payloadHash;
   private final @Nullable ChunkDecoder decoder;
@@ -48,8 +48,10 @@ final class RequestBody {
   /** The ETag of a verified body, and its checksums by header name. */
   record Verified(String etag, Map<String, String> checksums) {}
 
-  RequestBody(S3Request request, Signature signature, long limitBytes) {
+  /** Reading fails with 503 if the sender stalls while its {@code limiter} is saturated. */
+  RequestBody(S3Request request, Signature signature, long limitBytes, RequestLimiter limiter) {
     this.request = request;
+    this.limiter = limiter;
     payloadHash = String.valueOf(request.getHeader("x-amz-content-sha256"));
     decoder =
         switch (payloadHash) {
@@ -118,17 +120,12 @@ final class RequestBody {
 
   /**
    * Passes the decoded bytes to {@code writer}. They are verified only when the result succeeds.
-   * Fails with 503 if the sender stalls while {@code limiter} is saturated.
    */
-  Future<Verified> writeTo(ValueWriter writer, RequestLimiter limiter) {
+  Future<Verified> writeTo(ValueWriter writer) {
     if (decoder == null && sizeBytes >= ChunkPool.SMALL_CHUNK_BYTES) {
       ChunkReceiver.enableChunks(request.getHttp());
     }
-    Future<Verified> verified = streamTo(writer::appendData);
-    if (sizeBytes > BodyId.INLINE_LIMIT_BYTES) {
-      limiter.scheduleStallChecks(verified, this::abortIfStalled);
-    }
-    return verified;
+    return streamTo(writer::appendData);
   }
 
   /** The time for which this node has paused the request does not count as a stall. */
@@ -141,7 +138,8 @@ final class RequestBody {
             S3Error.SLOW_DOWN.createException(
                 "No byte of the body arrived for "
                     + STALL_TIMEOUT_MILLIS
-                    + " ms, and the store is at its limit of concurrent uploads"))) {
+                    + " ms, and the store is at its limit of concurrent "
+                    + limiter.getKind()))) {
       // An open connection would keep its partly filled chunk.
       http.connection().close();
     }
@@ -172,6 +170,7 @@ final class RequestBody {
                     }))
         .endHandler(unused -> runStep(() -> result.complete(verifyBody())))
         .resume();
+    limiter.scheduleStallChecks(result.future(), this::abortIfStalled);
     return result.future();
   }
 

@@ -53,7 +53,7 @@ final class S3Handler implements Handler<HttpServerRequest> {
     metrics = new RequestMetrics(registry);
     buckets = new Buckets(store);
     reader = new ObjectReader(store, buckets, limits);
-    writer = new ObjectWriter(store, buckets, faults, limits.uploads());
+    writer = new ObjectWriter(store, buckets, faults);
     uploads = new Uploads(store);
     placementHeader = new PlacementHeader(store);
   }
@@ -177,10 +177,11 @@ final class S3Handler implements Handler<HttpServerRequest> {
       case LIST_OBJECTS -> new ObjectListing(request, faults).listPage();
       case PUT_OBJECT ->
           writer.putObject(
-              request, new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums());
+              request,
+              createBody(request, operation, signature, Limits.BODY_BYTES).enableChecksums());
       case DELETE_OBJECT -> writer.deleteObject(request);
       case DELETE_OBJECTS ->
-          new RequestBody(request, signature, Limits.DOCUMENT_BYTES)
+          createBody(request, operation, signature, Limits.DOCUMENT_BYTES)
               .enableChecksums()
               .readContent()
               .compose(content -> writer.deleteObjects(request, content));
@@ -189,13 +190,13 @@ final class S3Handler implements Handler<HttpServerRequest> {
       case UPLOAD_PART ->
           uploads.uploadPart(
               request,
-              new RequestBody(request, signature, Limits.BODY_BYTES).enableChecksums(),
+              createBody(request, operation, signature, Limits.BODY_BYTES).enableChecksums(),
               writer);
       case LIST_PARTS -> uploads.listParts(request);
       case ABORT_UPLOAD -> uploads.abortUpload(request);
       // Its checksum headers describe the object, not the document.
       case COMPLETE_UPLOAD ->
-          new RequestBody(request, signature, Limits.DOCUMENT_BYTES)
+          createBody(request, operation, signature, Limits.DOCUMENT_BYTES)
               .readContent()
               .compose(
                   content ->
@@ -204,6 +205,12 @@ final class S3Handler implements Handler<HttpServerRequest> {
       case GET_OBJECT, HEAD_OBJECT ->
           throw new IllegalArgumentException("ObjectReader streams the response of " + operation);
     };
+  }
+
+  private RequestBody createBody(
+      S3Request request, S3Operation operation, Signature signature, long limitBytes) {
+    return new RequestBody(
+        request, signature, limitBytes, limits.selectLimiter(request, operation));
   }
 
   private static Future<Void> sendResponse(HttpServerResponse http, Response response) {

@@ -84,6 +84,18 @@ class StalledUploadTest extends ServerFixture {
     }
   }
 
+  @Test
+  void abortsStalledSmallWriteAtLimit() throws Exception {
+    Semaphore permits =
+        FieldSupport.EXTRACTION.fieldValue("limits.smallRequests.permits", Semaphore.class, server);
+    permits.drainPermits();
+    permits.release();
+    try (Socket stalled = startUpload("stalled", 60_000, 30_000)) {
+      assertThat(readUntilClosed(stalled)).contains("503", "SlowDown");
+    }
+    putText("key", "text");
+  }
+
   private Socket startUpload(String key, int sizeBytes, int sentBytes) throws IOException {
     Socket socket =
         sendHead(
