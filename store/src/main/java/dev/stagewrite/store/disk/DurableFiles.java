@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -48,7 +47,7 @@ public final class DurableFiles {
       Files.createDirectories(directory);
       syncPath(parent);
     } else if (!Files.readAttributes(directory, BasicFileAttributes.class).isDirectory()) {
-      throw new FileAlreadyExistsException(directory.toString());
+      throw new DamagedFileException(directory + " is not a directory");
     }
     return directory;
   }

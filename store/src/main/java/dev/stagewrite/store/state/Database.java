@@ -4,6 +4,7 @@ import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.disk.DamagedFileException;
 import dev.stagewrite.store.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -155,6 +156,8 @@ public final class Database implements AutoCloseable {
    * takes a truncated MANIFEST for a crash, and silently opens an earlier state.
    */
   public static void verifyCheckpoint(Path directory, boolean readsBlocks) throws IOException {
+    List<Path> files = DurableFiles.listDirectory(directory);
+    requireManifest(directory, files);
     try (Options readOptions = new Options().setMaxFileOpeningThreads(1);
         RocksDB checkpoint = RocksDB.openReadOnly(readOptions, directory.toString())) {
       Set<Path> expected =
@@ -162,7 +165,7 @@ public final class Database implements AutoCloseable {
               .map(file -> Path.of(file.fileName()).getFileName())
               .collect(Collectors.toSet());
       Set<Path> actual =
-          DurableFiles.listDirectory(directory).stream()
+          files.stream()
               .map(Path::getFileName)
               .filter(name -> name.toString().endsWith(".sst"))
               .collect(Collectors.toSet());
@@ -179,6 +182,19 @@ public final class Database implements AutoCloseable {
         throw new DamagedFileException("the checkpoint in " + directory + " is damaged: " + e);
       }
       throw new IOException("cannot read the checkpoint in " + directory + ": " + e, e);
+    }
+  }
+
+  /** RocksDB reports a missing CURRENT or MANIFEST as an I/O error, which proves no damage. */
+  private static void requireManifest(Path directory, List<Path> files) throws IOException {
+    Path current = directory.resolve("CURRENT");
+    if (!files.contains(current)) {
+      throw new DamagedFileException("the checkpoint in " + directory + " has no file CURRENT");
+    }
+    String manifest = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+    if (files.stream().noneMatch(file -> String.valueOf(file.getFileName()).equals(manifest))) {
+      throw new DamagedFileException(
+          "the checkpoint in " + directory + " lacks the MANIFEST that its file CURRENT names");
     }
   }
 

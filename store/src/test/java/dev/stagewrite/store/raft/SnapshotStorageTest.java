@@ -3,6 +3,7 @@ package dev.stagewrite.store.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.disk.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,18 @@ class SnapshotStorageTest {
     assertThat(replaced).doesNotExist();
     Files.createDirectories(directory.resolve("transfers/unfinished/2_30"));
     assertThat(new SnapshotStorage(directory).recoverLatestIndex()).isEqualTo(20);
+  }
+
+  @Test
+  void missingFilesProveDamage() throws IOException {
+    SnapshotStorage storage = new SnapshotStorage(directory);
+    Path snapshots = Files.createFile(directory.resolve("snapshots"));
+    assertThatThrownBy(storage::recoverLatestIndex).isInstanceOf(DamagedFileException.class);
+    Files.delete(snapshots);
+    Path snapshot = Files.createDirectories(snapshots.resolve("1_5"));
+    assertThatThrownBy(storage::loadVerifiedSnapshot).isInstanceOf(DamagedFileException.class);
+    Files.writeString(snapshot.resolve("CURRENT"), "MANIFEST-000005\n");
+    assertThatThrownBy(storage::loadVerifiedSnapshot).isInstanceOf(DamagedFileException.class);
   }
 
   @Test
