@@ -39,15 +39,25 @@ final class BodyRepairer {
   /** How long a copy that is still arriving postpones the repair of a committed body. */
   private static final long ARRIVAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** After this many scan intervals, a peer's bad sector no longer keeps this node unready. */
+  private static final int UNREADABLE_SCAN_COUNT = 2;
+
   private enum Status {
     /** The body was just committed or failed a read; its copy may be intact or arriving. */
     UNCHECKED,
     MISSING,
+    /** No peer can read its copy, and at least one of those may be intact. */
+    UNREADABLE,
     /** Every peer has reported that it has no intact copy either. */
     LOST
   }
 
-  private record Check(Status status, long dueAtNanos) {}
+  /** {@code sinceNanos} is the time at which the body got its status. */
+  private record Check(Status status, long dueAtNanos, long sinceNanos) {
+    Check(Status status, long dueAtNanos) {
+      this(status, dueAtNanos, System.nanoTime());
+    }
+  }
 
   private final BodyEnvironment environment;
   private final Context context;
@@ -98,6 +108,8 @@ final class BodyRepairer {
 
   private boolean isOverdue(BodyId body, Check check) {
     return check.status() == Status.MISSING
+        || (check.status() == Status.UNREADABLE
+            && System.nanoTime() - check.sinceNanos() < UNREADABLE_SCAN_COUNT * scanIntervalNanos)
         || (check.status() == Status.UNCHECKED
             && System.nanoTime() - check.dueAtNanos() > RETRY_DELAY_NANOS
             && !isExpected(body, check));
@@ -177,10 +189,7 @@ final class BodyRepairer {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException | ExecutionException | RuntimeException e) {
-      Check next =
-          Failures.isLost(e)
-              ? new Check(Status.LOST, System.nanoTime() + scanIntervalNanos)
-              : new Check(Status.MISSING, System.nanoTime() + RETRY_DELAY_NANOS);
+      Check next = createNextCheck(check, e);
       String failure = "; last failure: " + e.getMessage();
       if (next.status() != check.status() || !failure.equals(lastFailure)) {
         LOGGER.warn("cannot repair body {} yet: {}", body.toName(), e.getMessage());
@@ -188,6 +197,18 @@ final class BodyRepairer {
       lastFailure = failure;
       checks.put(body, next);
     }
+  }
+
+  private Check createNextCheck(Check previous, Exception failure) {
+    long nowNanos = System.nanoTime();
+    if (Failures.isLost(failure)) {
+      return new Check(Status.LOST, nowNanos + scanIntervalNanos);
+    }
+    Status status = Failures.isUnreadable(failure) ? Status.UNREADABLE : Status.MISSING;
+    return new Check(
+        status,
+        nowNanos + RETRY_DELAY_NANOS,
+        status == previous.status() ? previous.sinceNanos() : nowNanos);
   }
 
   /** Writes each segment while the next one is being read. */

@@ -384,7 +384,7 @@ public final class GroupBodies {
     return readSegment(segment, false);
   }
 
-  /** Like {@link #readSegment}, but fails with 410 whenever no node can read the segment. */
+  /** Like {@link #readSegment}, but an error of the local copy counts as its loss. */
   Future<Buffer> readRepairSegment(BodyRange segment) {
     return readSegment(segment, true);
   }
@@ -423,9 +423,15 @@ public final class GroupBodies {
         failure -> {
           String message = "no intact copy of the value is available: " + failure.getMessage();
           if (!Failures.isLost(failure) || !Failures.isLost(localContent.cause())) {
+            // After an error of a peer, that peer may still supply the segment.
+            boolean hasNoSource =
+                caller == null ? Failures.isUnreadable(failure) : Failures.isLost(failure);
+            if (isRepair && hasNoSource) {
+              return Future.failedFuture(Failures.createLost(message));
+            }
             return Future.failedFuture(
                 isRepair && Failures.isUnreadable(failure)
-                    ? Failures.createLost(message)
+                    ? Failures.createUnreadable(message)
                     : Failures.combineFailures(message, List.of(failure)));
           }
           if (!lostSegments.contains(segment)

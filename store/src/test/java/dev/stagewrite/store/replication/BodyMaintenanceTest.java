@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
@@ -332,6 +333,36 @@ class BodyMaintenanceTest {
     Files.delete(copies.get(2));
     cluster.startAll();
     assertThat(cluster.getHealth(0).missingBodyCount()).isEqualTo(1);
+  }
+
+  @Test
+  void nodeStaysUnreadyWhilePeersFailToReadItsMissingBody() throws IOException {
+    cluster.startAll();
+    List<Path> copies = putReplicatedValue();
+    cluster.stopNodes(0);
+    Path saved = Files.move(copies.get(0), root.resolve("saved"));
+    for (Path copy : copies.subList(1, 3)) {
+      // Every open of a link to itself fails.
+      Files.move(
+          Files.createSymbolicLink(root.resolve("link"), copy),
+          copy,
+          StandardCopyOption.ATOMIC_MOVE);
+    }
+    cluster.settings = StorageSettings.DEFAULT;
+    cluster.startNodes(0);
+    int groupIndex = cluster.getTopology(0).getGroupIndex("key");
+    waitUntil(
+        "both peers have reported their error",
+        () ->
+            cluster
+                .getGroupField(0, groupIndex, "maintenance.repairer.lastFailure", String.class)
+                .matches(".*node .*unreadable.*node .*unreadable.*"));
+    waitUntil(
+        "the health check reports the repair",
+        () -> cluster.getHealth(0).problems().toString().contains("last failure"));
+    Files.move(saved, copies.get(1), StandardCopyOption.ATOMIC_MOVE);
+    waitUntil("node 0 is ready", () -> cluster.getHealth(0).ready());
+    assertThat(copies.get(0)).matches(BodyMaintenanceTest::isIntact);
   }
 
   @Test
