@@ -76,6 +76,7 @@ The first layer bounded descriptors. With a slow link or disk, goodput still col
 | Option | Judgement |
 |---|---|
 | A window in the node that follows each transfer's speed, for clients that ask for it | Chosen. Only the node sees a burst of many clients |
+| Free slots go to the client address with the fewest transfers | Added after [a slow client starved the others](bugs/store-fixes-caused-regressions.md) |
 | The same window for all clients | Spark and others hold streams open for minutes, and give up after a few refusals |
 | A limit from the rate of completions | One slow client's transfers would exclude everyone else until they end |
 
