@@ -4,6 +4,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.PlannedBase;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.TableDefinition;
 import java.util.List;
@@ -45,6 +46,7 @@ final class DefinitionChecker {
       return checker.jobSchema;
     }
     checker.checkSpec();
+    checker.checkJsonColumns();
     return checker.keepIdentifierFields(
         job.getPlan().mode() == WriteMode.OVERWRITE
             ? checker.checkReplacement()
@@ -154,6 +156,18 @@ final class DefinitionChecker {
             + jobSchema.asStruct()
             + ", but the table has "
             + tableSchema.asStruct());
+  }
+
+  /** The job has validated only the JSON columns of its base, and those that it declares itself. */
+  private void checkJsonColumns() {
+    PlannedBase base = job.getPlan().base();
+    for (String path : PlannedBase.listJsonColumns(metadata)) {
+      if (jobSchema.findField(path) != null
+          && (base == null || !base.jsonColumns().contains(path))
+          && !job.getPlan().properties().containsKey(TableProperties.JSON_COLUMN_PREFIX + path)) {
+        throw createConflict("column '" + path + "' is now declared JSON");
+      }
+    }
   }
 
   private void checkSpec() {

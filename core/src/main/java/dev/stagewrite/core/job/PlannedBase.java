@@ -2,9 +2,12 @@ package dev.stagewrite.core.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.table.TableDefinition;
+import java.util.List;
+import java.util.Objects;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId null if the table had no snapshot
  * @param schemaJson null if it equals the job's schema
+ * @param jsonColumns the paths of the fields that were declared JSON
  */
 public record PlannedBase(
     String tableUuid,
@@ -24,7 +28,13 @@ public record PlannedBase(
     int formatVersion,
     int lastColumnId,
     int specId,
-    @Nullable JsonNode schemaJson) {
+    @Nullable JsonNode schemaJson,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jsonColumns) {
+
+  /** A stored plan omits an empty {@code jsonColumns}. */
+  public PlannedBase {
+    jsonColumns = Objects.requireNonNullElse(jsonColumns, List.of());
+  }
 
   static PlannedBase of(TableMetadata metadata, TableDefinition jobDefinition) {
     Snapshot snapshot = metadata.currentSnapshot();
@@ -37,7 +47,18 @@ public record PlannedBase(
         metadata.defaultSpecId(),
         schema.sameSchema(SchemaParser.fromJson(jobDefinition.schemaJson()))
             ? null
-            : Json.decodeValue(SchemaParser.toJson(schema).getBytes(UTF_8), JsonNode.class));
+            : Json.decodeValue(SchemaParser.toJson(schema).getBytes(UTF_8), JsonNode.class),
+        listJsonColumns(metadata));
+  }
+
+  /** Returns the paths of the fields that {@code metadata} declares JSON. */
+  public static List<String> listJsonColumns(TableMetadata metadata) {
+    return metadata.properties().entrySet().stream()
+        .filter(property -> property.getKey().startsWith(TableProperties.JSON_COLUMN_PREFIX))
+        .filter(property -> Boolean.parseBoolean(property.getValue()))
+        .map(property -> property.getKey().substring(TableProperties.JSON_COLUMN_PREFIX.length()))
+        .sorted()
+        .toList();
   }
 
   /** Returns the schema that the table had, for the job with {@code jobSchema}. */

@@ -3,6 +3,7 @@ package dev.stagewrite.core.maintenance;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.AvroRewriter;
+import dev.stagewrite.core.table.DeletionVector;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
@@ -33,7 +34,10 @@ final class TargetNames {
   private final String newSuffix;
   private final Map<String, String> suffixesByJob = new ConcurrentHashMap<>();
 
-  /** Reads the lists and manifests of {@code previous}, the target's head, that are intact. */
+  /**
+   * Reads the lists, manifests and Puffin files of {@code previous}, the target's head, that are
+   * intact.
+   */
   TargetNames(Table target, Tombstone tombstone, @Nullable TableHead previous) {
     this.target = target;
     this.root = target.getLayout().root();
@@ -60,13 +64,36 @@ final class TargetNames {
                 .map(content -> SnapshotFiles.decodeManifestList(snapshot, content))
                 .orElse(List.of())
                 .forEach(manifest -> manifests.add(manifest.location().uri())));
+    Set<String> puffinFiles = ConcurrentHashMap.newKeySet();
     parallelism.forEach(
         List.copyOf(manifests),
         uri ->
             readFile(uri)
                 .map(AvroRewriter::listFilePaths)
                 .orElse(List.of())
-                .forEach(this::addReference));
+                .forEach(
+                    path -> {
+                      addReference(path);
+                      if (path.endsWith(DeletionVector.FILE_SUFFIX)) {
+                        puffinFiles.add(path);
+                      }
+                    }));
+    parallelism.forEach(List.copyOf(puffinFiles), this::readFooter);
+  }
+
+  /**
+   * Another name for the data file of a dead vector would change the size of a live Puffin file.
+   */
+  private void readFooter(String uri) {
+    Location location = root.resolve(TableLayout.getRelativePath(uri));
+    SnapshotCopier.findUnlessCorrupt(
+            () ->
+                target
+                    .getStore()
+                    .getObject(location)
+                    .map(object -> DeletionVector.listDataFiles(location, object.content())))
+        .orElse(List.of())
+        .forEach(this::addReference);
   }
 
   private Optional<byte[]> readFile(String uri) {
@@ -77,7 +104,7 @@ final class TargetNames {
   /** A list or manifest that another tool has put here can name the files of another table. */
   private void addReference(String uri) {
     Matcher matcher = SUFFIX_PATTERN.matcher(uri);
-    if (root.resolve(TableLayout.getRelativePath(uri)).uri().equals(uri) && matcher.find()) {
+    if (uri.equals(root.uri() + "/" + TableLayout.getRelativePath(uri)) && matcher.find()) {
       suffixesByJob.putIfAbsent(TableLayout.getJobIdOfFile(uri), matcher.group());
     }
   }

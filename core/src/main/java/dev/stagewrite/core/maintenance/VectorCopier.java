@@ -60,7 +60,9 @@ final class VectorCopier {
             .filter(
                 existing ->
                     AvroRewriter.listFilePaths(existing)
-                        .equals(AvroRewriter.listFilePaths(newContent)))
+                            .equals(AvroRewriter.listFilePaths(newContent))
+                        && AvroRewriter.listFileSizes(existing)
+                            .equals(AvroRewriter.listFileSizes(newContent)))
             .orElse(null);
     if (storedContent == null) {
       target.writeFile(copy, newContent);

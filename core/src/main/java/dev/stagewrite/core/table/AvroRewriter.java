@@ -61,15 +61,24 @@ public final class AvroRewriter {
 
   /** Returns the paths that {@link #relocateManifest} would replace. */
   public static List<String> listFilePaths(byte[] content) {
-    List<String> paths = new ArrayList<>();
+    return listFileValues(content, "file_path");
+  }
+
+  /** Returns the size of each file of a manifest, in the order of {@link #listFilePaths}. */
+  public static List<Long> listFileSizes(byte[] content) {
+    return listFileValues(content, "file_size_in_bytes").stream().map(Long::valueOf).toList();
+  }
+
+  private static List<String> listFileValues(byte[] content, String field) {
+    List<String> values = new ArrayList<>();
     try (DataFileStream<GenericRecord> reader =
         new DataFileStream<>(new ByteArrayInputStream(content), new GenericDatumReader<>())) {
       reader.forEach(
-          entry -> paths.add(((GenericRecord) entry.get("data_file")).get("file_path").toString()));
+          entry -> values.add(((GenericRecord) entry.get("data_file")).get(field).toString()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return paths;
+    return values;
   }
 
   /** Returns a manifest list in which each manifest is replaced by its copy. */

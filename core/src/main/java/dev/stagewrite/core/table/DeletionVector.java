@@ -114,6 +114,17 @@ public record DeletionVector(
     }
   }
 
+  /** Returns the data files of all vectors in a Puffin file, including those that are dead. */
+  public static List<String> listDataFiles(Location location, byte[] content) {
+    try (PuffinReader reader = Puffin.read(new InMemoryInputFile(content)).build()) {
+      return reader.fileMetadata().blobs().stream()
+          .map(blob -> blob.properties().getOrDefault(DATA_FILE_PROPERTY, ""))
+          .toList();
+    } catch (IOException | RuntimeException e) {
+      throw SnapshotFiles.describeCorruption(location, e);
+    }
+  }
+
   private boolean matchesBlob(BlobMetadata blob) {
     return blob.type().equals(StandardBlobTypes.DV_V1)
         && blob.offset() == offset
