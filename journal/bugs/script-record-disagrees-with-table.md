@@ -15,5 +15,5 @@
   - Storing each commit's whole result would make the record of a long script grow by about 150 bytes a statement, in place of 5.
   - Returning the phase `ROLLED_BACK` without an error lets a client that ignores the phase run the later statements.
 - **A first version was wrong:** it took a state that was still COMMITTING, as it is for a moment after each commit, for a restored table. A test failed once under load. Such a commit is now completed first.
-- **Cost:** One more read of the job's state for each write, and one for each later statement before a `DROP TABLE`. A record of format version 3 names only its last job, so only that one is confirmed.
+- **Cost:** One more read of the job's state for each write, and one for each later statement before a `DROP TABLE`. A [later fix](script-record-names-locations.md) takes the tables from the text.
 - **Tests:** `ScriptOutcomeTest`. It replaces `ScriptRetryTest.repetitionReportsARollback`, which expected success with the phase `ROLLED_BACK`.

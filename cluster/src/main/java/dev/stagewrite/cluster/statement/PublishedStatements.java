@@ -16,11 +16,14 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.planner.source.InputChanges;
 import dev.stagewrite.query.statement.SqlRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** What the tables know of a script's jobs. Its record alone never proves that rows are there. */
 record PublishedStatements(Environment environment, SqlRequest script) {
@@ -38,28 +41,72 @@ record PublishedStatements(Environment environment, SqlRequest script) {
   }
 
   /**
-   * Returns a job of a statement after {@code number} that has begun its commit to {@code table}.
+   * Returns a statement after {@code number} that writes {@code table} and has begun its commit.
    */
-  Optional<String> findLaterJob(Location table, int number) {
-    List<String> jobIds =
-        IntStream.rangeClosed(number + 1, script.listStatements().size())
-            .mapToObj(script::formatJobId)
-            .toList();
-    return JobStateMachine.findStates(openTable(table), jobIds).entrySet().stream()
+  Optional<Integer> findLaterCommit(Location table, int number) {
+    Map<String, Integer> numbersByJobId =
+        new ScriptTargets(environment, script)
+            .streamLaterWrites(table, number)
+            .boxed()
+            .collect(Collectors.toMap(script::formatJobId, Function.identity()));
+    return JobStateMachine.findStates(openTable(table), numbersByJobId.keySet()).entrySet().stream()
         .filter(job -> job.getValue().result() != null || job.getValue().intent() != null)
-        .map(Map.Entry::getKey)
-        .findFirst();
+        .map(job -> requireNonNull(numbersByJobId.get(job.getKey())))
+        .min(Integer::compare);
+  }
+
+  /** Stores the inventory of a statement's inputs outside its {@code table}. */
+  void copyInventory(Location table, int number) {
+    if (!script.inputs().isEmpty() && !table.isCatalogTable()) {
+      findState(table, number)
+          .ifPresent(
+              state ->
+                  InputChanges.copyInventory(
+                      openTable(table),
+                      script.formatJobId(number),
+                      state,
+                      locateInventory(number)));
+    }
+  }
+
+  /** Returns the warnings about the inputs of a statement whose table the script has dropped. */
+  List<String> checkDroppedJob(
+      Location table, int number, Set<Location> writtenTables, boolean isScriptFinished) {
+    return script.inputs().isEmpty()
+        ? List.of()
+        : checkInputs(
+            isScriptFinished,
+            () ->
+                InputChanges.checkDroppedJob(
+                    openTable(table),
+                    script.formatJobId(number),
+                    locateInventory(number),
+                    script.inputs(),
+                    name -> isOutsideInput(name, writtenTables)));
+  }
+
+  /** The digest keeps apart the scripts that had one id before and after a loss of the record. */
+  private Location locateInventory(int number) {
+    return requireNonNull(environment.findRecordRoot())
+        .resolve(
+            "_scripts/_inventories/%s.%s"
+                .formatted(script.formatJobId(number), script.computeDigest()));
   }
 
   /**
    * Returns the outcome of a statement that published a version of {@code location} earlier.
    *
    * @param writtenTables those of the script, whose changes are no changes of its inputs
-   * @param refusesChangedInput otherwise a replaced input file only gives a warning
+   * @param isScriptFinished otherwise a replaced input file only gives a warning
+   * @param shouldRestart lets an unfinished script continue if a rollback cannot be ruled out
    * @throws StagewriteException JOB_UNDONE if the table no longer has that version's changes
    */
   JobProgress confirmCommit(
-      Location location, int number, Set<Location> writtenTables, boolean refusesChangedInput) {
+      Location location,
+      int number,
+      Set<Location> writtenTables,
+      boolean isScriptFinished,
+      boolean shouldRestart) {
     JobKey key = new JobKey(location, script.formatJobId(number));
     Table table = openTable(location);
     // The state stays COMMITTING for a moment after the version is published.
@@ -75,28 +122,51 @@ record PublishedStatements(Environment environment, SqlRequest script) {
               .formatted(state == null ? "has no such job" : "the job is " + state.status()));
     }
     TableHead head = found.head().orElseThrow();
-    reconciler.checkAncestryKnown(head, commit);
+    List<String> warnings = new ArrayList<>();
+    try {
+      reconciler.checkAncestryKnown(head, commit);
+    } catch (StagewriteException e) {
+      if (isScriptFinished) {
+        throw e;
+      }
+      if (!shouldRestart) {
+        throw new StagewriteException(
+            e.getCode(),
+            e.getMessage() + ". If they are present, add --restart to finish the script",
+            e);
+      }
+      warnings.add(StagewriteException.describeFailure(e));
+    }
     if (head.isRolledBack(commit.version())) {
       throw describeRollback(key, commit);
     }
-    List<String> warnings;
-    try {
-      warnings =
-          InputChanges.checkCommittedJob(
-              table,
-              requireNonNull(state),
-              script.inputs(),
-              name -> isOutsideInput(name, writtenTables));
-    } catch (StagewriteException e) {
-      if (refusesChangedInput || e.getCode() != ErrorCode.INVALID_INPUT) {
-        throw e;
-      }
-      warnings = List.of(StagewriteException.describeFailure(e));
-    }
+    warnings.addAll(
+        checkInputs(
+            isScriptFinished,
+            () ->
+                InputChanges.checkCommittedJob(
+                    table,
+                    requireNonNull(state),
+                    script.inputs(),
+                    name -> isOutsideInput(name, writtenTables))));
     return JobProgress.ofEmpty(key, JobProgress.Phase.COMMITTED, null)
         .withResult(commit, 0)
         .withEarlierOutcome()
         .withWarnings(warnings);
+  }
+
+  /**
+   * Returns the warnings of {@code check}. Its refusal is one, too, unless the script is finished.
+   */
+  private static List<String> checkInputs(boolean isScriptFinished, Supplier<List<String>> check) {
+    try {
+      return check.get();
+    } catch (StagewriteException e) {
+      if (isScriptFinished || e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return List.of(StagewriteException.describeFailure(e));
+    }
   }
 
   static StagewriteException describeRollback(JobKey key, CommitResult commit) {

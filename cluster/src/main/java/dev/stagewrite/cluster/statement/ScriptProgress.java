@@ -1,10 +1,10 @@
 package dev.stagewrite.cluster.statement;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
@@ -14,13 +14,12 @@ import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.WarehouseChange;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,7 @@ final class ScriptProgress {
    *
    * @param change what it applies, if it is no job
    * @param table with {@code commit}, the job of the last statement in a record of format version 3
-   * @param jobs the finished jobs, except on tables that the script has started to drop since
+   * @param jobs the finished statements that have published a version; null in format version 3
    */
   record State(
       String digest,
@@ -46,20 +45,10 @@ final class ScriptProgress {
       @Nullable WarehouseChange change,
       @Nullable Location table,
       @Nullable CommitResult commit,
-      List<TableJobs> jobs) {
-    State {
-      jobs =
-          requireNonNullElse(
-              jobs,
-              table == null || commit == null
-                  ? List.of()
-                  : List.of(new TableJobs(table, List.of(statementNumber))));
-    }
-  }
+      @Nullable List<Integer> jobs) {}
 
-  /** The statements that have published a version of {@code table}. */
-  record TableJobs(Location table, List<Integer> statementNumbers) {}
-
+  private final ScriptTargets targets;
+  private final PublishedStatements published;
   private final ObjectStore store;
   private final @Nullable Location location;
   private final String jobId;
@@ -69,6 +58,8 @@ final class ScriptProgress {
 
   /** Reads the progress, and refuses a script that differs from the one that has the id. */
   ScriptProgress(Environment environment, SqlRequest script) {
+    targets = new ScriptTargets(environment, script);
+    published = new PublishedStatements(environment, script);
     store = environment.store();
     jobId = script.jobId();
     digest = script.computeDigest();
@@ -87,16 +78,35 @@ final class ScriptProgress {
     return location != null;
   }
 
-  /** Returns the table that must have the version of a finished statement. */
+  /** Returns the recorded change of the running statement, located in this warehouse. */
+  @Nullable WarehouseChange findChange() {
+    WarehouseChange change = state.change();
+    return change == null
+        ? null
+        : change.withLocation(targets.findLocation(state.statementNumber()).orElseThrow());
+  }
+
+  /** Returns the table in which a finished statement has published a version. */
   Optional<Location> findTable(int number) {
-    return state.jobs().stream()
-        .filter(entry -> entry.statementNumbers().contains(number))
-        .map(TableJobs::table)
-        .findFirst();
+    return listJobs().contains(number) ? targets.findWrittenTable(number) : Optional.empty();
+  }
+
+  /** Returns whether the script has started to drop the table of a statement since that ended. */
+  boolean isTableDropped(int number) {
+    Optional<Location> table = findTable(number);
+    return table.isPresent()
+        && IntStream.rangeClosed(number + 1, state.statementNumber())
+            .anyMatch(later -> targets.findDroppedTable(later).equals(table));
   }
 
   Set<Location> listTables() {
-    return state.jobs().stream().map(TableJobs::table).collect(Collectors.toSet());
+    return listJobs().stream()
+        .flatMap(number -> targets.findWrittenTable(number).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private List<Integer> listJobs() {
+    return requireNonNull(state.jobs());
   }
 
   /** Returns false only if the statement is known not to have finished. */
@@ -113,29 +123,28 @@ final class ScriptProgress {
   void recordStart(int number, @Nullable WarehouseChange change) {
     // The statement was planned after the last read, so that read may be outdated.
     readState();
+    if (state.statementNumber() < number) {
+      targets.findDroppedTable(number).ifPresent(this::copyInventories);
+    }
     while (state.statementNumber() < number) {
-      List<TableJobs> jobs =
-          state.jobs().stream()
-              .filter(entry -> change == null || !entry.table().equals(change.location()))
-              .toList();
-      writeState(new State(digest, number, false, change, null, null, jobs));
+      writeState(new State(digest, number, false, change, null, null, listJobs()));
     }
   }
 
-  /** Records the end of a statement, which has published a version of {@code table} unless null. */
-  void recordEnd(int number, @Nullable Location table) {
+  /** A drop deletes its table's inventories, with which a repetition compares the input files. */
+  private void copyInventories(Location table) {
+    listJobs().stream()
+        .filter(number -> findTable(number).equals(Optional.of(table)) && !isTableDropped(number))
+        .forEach(number -> published.copyInventory(table, number));
+  }
+
+  /** Records the end of a statement, and whether it has published a version. */
+  void recordEnd(int number, boolean hasPublished) {
     while (!hasFinished(number)) {
-      Map<Location, List<Integer>> numbers = new LinkedHashMap<>();
-      state
-          .jobs()
-          .forEach(entry -> numbers.put(entry.table(), new ArrayList<>(entry.statementNumbers())));
-      if (table != null) {
-        numbers.computeIfAbsent(table, unused -> new ArrayList<>()).add(number);
-      }
-      List<TableJobs> jobs =
-          numbers.entrySet().stream()
-              .map(entry -> new TableJobs(entry.getKey(), entry.getValue()))
-              .toList();
+      List<Integer> jobs =
+          hasPublished
+              ? Stream.concat(listJobs().stream(), Stream.of(number)).toList()
+              : listJobs();
       writeState(new State(digest, number, true, null, null, null, jobs));
     }
   }
@@ -166,5 +175,34 @@ final class ScriptProgress {
           "Job id '%s' belongs to a script with other text, inputs, parameters or options, which has reached statement %d. Repeat that script to resume it, or use another job id",
           jobId, state.statementNumber());
     }
+    if (state.jobs() == null) {
+      List<Integer> jobs =
+          IntStream.rangeClosed(1, state.statementNumber())
+              .filter(number -> hasFinished(number) && hasPublishedInVersion3(number))
+              .boxed()
+              .toList();
+      state =
+          new State(
+              digest,
+              state.statementNumber(),
+              state.isFinished(),
+              state.change(),
+              null,
+              null,
+              jobs);
+    }
+  }
+
+  /** Format version 3 names only the last job, so only its table shows whether a condition held. */
+  private boolean hasPublishedInVersion3(int number) {
+    return targets
+        .findWrittenTable(number)
+        .filter(
+            table ->
+                !targets.isConditional(number)
+                    || (number == state.statementNumber()
+                        ? state.commit() != null
+                        : published.findState(table, number).map(JobState::result).isPresent()))
+        .isPresent();
   }
 }

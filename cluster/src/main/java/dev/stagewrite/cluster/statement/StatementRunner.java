@@ -14,6 +14,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
@@ -30,6 +31,7 @@ import dev.stagewrite.sql.statement.TokenReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +92,7 @@ record StatementRunner(
       return describeEarlierRun(submission, progress);
     }
     WarehouseChange startedChange =
-        progress.getState().statementNumber() == number ? progress.getState().change() : null;
+        progress.getState().statementNumber() == number ? progress.findChange() : null;
     StatementPlan plan =
         startedChange == null
             ? planStatement(submission, request)
@@ -116,15 +118,14 @@ record StatementRunner(
       return describeEarlierRun(submission, progress);
     }
     StatementResult result = applyPlan(submission, request, plan, progress);
-    JobProgress job = result.job();
-    progress.recordEnd(number, job == null ? null : job.key().table());
+    progress.recordEnd(number, result.job() != null);
     return result;
   }
 
   private StatementResult applyPlan(
       SqlSubmission submission, SqlRequest request, StatementPlan plan, ScriptProgress progress) {
     // Another runner of the script may have planned the recorded change.
-    WarehouseChange change = progress.getState().change();
+    WarehouseChange change = progress.findChange();
     if (change != null) {
       return StatementResult.ofMessage(change.applyChange(environment));
     }
@@ -153,14 +154,35 @@ record StatementRunner(
         || apply.change().kind() != ObjectKind.TABLE) {
       return plan;
     }
-    return new PublishedStatements(environment, submission.script())
-        .findLaterJob(apply.change().location(), submission.statementNumber())
-        .<StatementPlan>map(
-            jobId ->
-                new StatementPlan.ChangeNothing(
-                    "Table %s is kept, because it has job '%s' of a later statement"
-                        .formatted(apply.change().name(), jobId)))
-        .orElse(plan);
+    PublishedStatements published = new PublishedStatements(environment, submission.script());
+    Location table = apply.change().location();
+    Optional<Integer> later = published.findLaterCommit(table, submission.statementNumber());
+    if (later.isEmpty()) {
+      return plan;
+    }
+    String jobId = submission.script().formatJobId(later.get());
+    if (published
+        .findState(table, later.get())
+        .filter(state -> hasOtherOptions(submission, later.get(), state))
+        .isPresent()) {
+      throw StagewriteException.ofInvalidInput(
+          "Table %s is not dropped: its job '%s' has the id of statement %d, but other options. Use another job id",
+          apply.change().name(), jobId, later.get());
+    }
+    return new StatementPlan.ChangeNothing(
+        "Table %s is kept, because it has job '%s' of a later statement"
+            .formatted(apply.change().name(), jobId));
+  }
+
+  /** Returns whether {@code state} is known not to be the job of the statement {@code number}. */
+  private boolean hasOtherOptions(SqlSubmission submission, int number, JobState state) {
+    SqlRequest script = submission.script();
+    return !state.optionsHash().equals(StateReconciler.UNKNOWN)
+        && evaluator.planStatement(
+                script.selectStatement(number, script.listStatements().get(number - 1)))
+            instanceof StatementPlan.RunJob job
+        && job.alternatives().stream()
+            .noneMatch(request -> hasOptionsOf(state, applyIncremental(submission, request)));
   }
 
   /** Returns the result of a statement whose IF [NOT] EXISTS has ceased to hold while it ran. */
@@ -191,7 +213,7 @@ record StatementRunner(
             .findFirst();
     state.ifPresent(found -> found.checkUser(environment.getRights()));
     if (resumed.isPresent() && state.orElseThrow().result() != null) {
-      progress.recordEnd(number, table);
+      progress.recordEnd(number, /* hasPublished= */ true);
       return describeEarlierRun(submission, progress);
     }
     JobSubmission job =
@@ -218,7 +240,8 @@ record StatementRunner(
     int number = submission.statementNumber();
     Optional<String> laterJob =
         new PublishedStatements(environment, submission.script())
-            .findLaterJob(job.query().table(), number);
+            .findLaterCommit(job.query().table(), number)
+            .map(submission.script()::formatJobId);
     // An open job may be committing, and its coordinator would then refuse to only stage it.
     boolean shouldStage = laterJob.isEmpty() && (!isOpen || submission.shouldRestart());
     if (shouldStage) {
@@ -288,22 +311,36 @@ record StatementRunner(
   /** Succeeds only if the statement's table, if it has one, agrees with the script's record. */
   private StatementResult describeEarlierRun(SqlSubmission submission, ScriptProgress progress) {
     int number = submission.statementNumber();
+    String message = "Statement " + number + " has finished in an earlier run";
     Optional<Location> table = progress.findTable(number);
+    if (table.isEmpty()) {
+      return StatementResult.ofMessage(message);
+    }
+    PublishedStatements published = new PublishedStatements(environment, submission.script());
     try {
-      if (table.isPresent()) {
+      if (!progress.isTableDropped(number)) {
         return StatementResult.ofJob(
-            new PublishedStatements(environment, submission.script())
-                .confirmCommit(
-                    table.get(), number, progress.listTables(), isFinished(submission, progress)));
+            published.confirmCommit(
+                table.get(),
+                number,
+                progress.listTables(),
+                isFinished(submission, progress),
+                submission.shouldRestart()));
       }
     } catch (StagewriteException e) {
       // Another runner may have reached the script's own DROP TABLE meanwhile.
       progress.readState();
-      if (progress.findTable(number).isPresent()) {
+      if (!progress.isTableDropped(number)) {
         throw e;
       }
     }
-    return StatementResult.ofMessage("Statement " + number + " has finished in an earlier run");
+    return StatementResult.ofMessage(
+        published
+            .checkDroppedJob(
+                table.get(), number, progress.listTables(), isFinished(submission, progress))
+            .stream()
+            .map(warning -> ". Warning: " + warning)
+            .collect(Collectors.joining("", message, "")));
   }
 
   /** Without a record, only {@code shouldRestart} tells that later statements remain. */

@@ -1,19 +1,32 @@
 package dev.stagewrite.cluster.statement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.cluster.coordinator.InProcessCluster;
 import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.query.statement.SqlRequest;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +93,62 @@ class CatalogCreationTest {
 
     assertThat(runScript("first", sql).message()).contains("already exists");
     assertThat(selectRows()).isEqualTo("[[7]]");
+  }
+
+  @Test
+  void restartKeepsThePartitioningOfAnotherEnginesEmptyTable() {
+    TableIdentifier name = TableIdentifier.of("billing", "t");
+    Schema schema = new Schema(Types.NestedField.optional(1, "id", Types.IntegerType.get()));
+    catalog.backend.createTable(
+        name, schema, PartitionSpec.builderFor(schema).identity("id").build());
+    String sql = "CREATE OR REPLACE TABLE" + QUERY;
+    assertThatThrownBy(() -> runScript("first", sql)).hasMessageContaining("'x'");
+    runScript("correction", "UPDATE feed SET code = '2' WHERE code = 'x'");
+
+    runScript("first", sql);
+
+    assertThat(catalog.backend.loadTable(name).spec().isPartitioned()).isTrue();
+  }
+
+  @Test
+  void onlyRestartFinishesAScriptWhoseVersionAnotherEngineHasExpired() {
+    runScript("first", "CREATE TABLE lake.billing.t AS SELECT 1 AS id");
+    String sql = "INSERT INTO lake.billing.t VALUES (2); CREATE TABLE report AS FROM late";
+    assertThatThrownBy(() -> runScript("night", sql)).hasMessageContaining("Statement 2 of 2");
+    appendAndExpireSnapshots();
+    runScript("late", "CREATE TABLE late AS SELECT 4 AS id");
+
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getStatements()
+                    .runScript(SqlSubmission.of(SqlRequest.of("night", sql)), state -> {}))
+        .hasMessageContainingAll("whether a rollback", "--restart");
+    assertThat(runScript("night", sql).job().result().rowCount()).isEqualTo(1);
+    assertThat(selectRows()).isEqualTo("[[1], [2]]");
+    assertThatThrownBy(() -> runScript("night", sql)).hasMessageContaining("whether a rollback");
+  }
+
+  /** Adds two versions with the same rows, as another engine would, and retains only the last. */
+  private void appendAndExpireSnapshots() {
+    TableOperations operations =
+        ((BaseTable) catalog.backend.loadTable(TableIdentifier.of("billing", "t"))).operations();
+    TableMetadata base = operations.current();
+    ObjectNode json =
+        (ObjectNode)
+            Json.decodeValue(
+                SnapshotParser.toJson(base.currentSnapshot()).getBytes(UTF_8), JsonNode.class);
+    json.put("snapshot-id", 2)
+        .put("parent-snapshot-id", 1)
+        .put("sequence-number", base.lastSequenceNumber() + 2)
+        .putObject("summary")
+        .put("operation", "append");
+    operations.commit(
+        base,
+        TableMetadata.buildFrom(base)
+            .setBranchSnapshot(SnapshotParser.fromJson(json.toString()), "main")
+            .removeSnapshots(List.of(base.currentSnapshot().snapshotId()))
+            .build());
   }
 
   private String selectRows() {

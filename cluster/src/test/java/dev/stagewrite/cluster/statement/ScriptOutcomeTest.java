@@ -3,23 +3,32 @@ package dev.stagewrite.cluster.statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.coordinator.InProcessCluster;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.maintenance.TableCopier;
 import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.ReleasedFormat;
+import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.statement.SqlRequest;
+import dev.stagewrite.query.statement.WarehouseChange;
+import dev.stagewrite.sql.statement.Statement.ObjectKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -42,6 +51,17 @@ class ScriptOutcomeTest extends StatementTestBase {
     assertUndone(script, "ROLLED_BACK");
     assertThat(selectRows("FROM undone.t")).isEqualTo("[[1]]");
     assertThat(selectRows("FROM undone.u")).isEqualTo("[[3]]");
+  }
+
+  @Test
+  void rollbackFailsTheRepetitionOfAFinishedScript() {
+    runSql("CREATE TABLE finished.t AS SELECT 1 AS a");
+    SqlRequest script = SqlRequest.of("finished", "INSERT INTO finished.t VALUES (2)");
+    runScript(script);
+    new VersionManager(getTable("finished/t")).rollBack(1, null, /* isDryRun= */ false);
+
+    assertUndone(script, "ROLLED_BACK");
+    assertThat(selectRows("FROM finished.t")).isEqualTo("[[1]]");
   }
 
   @Test
@@ -89,6 +109,107 @@ class ScriptOutcomeTest extends StatementTestBase {
     assertThat(runScript(script).job().result()).isEqualTo(commit);
     new VersionManager(getTable("released/t")).rollBack(1, null, /* isDryRun= */ false);
     assertUndone(script, "ROLLED_BACK");
+  }
+
+  @Test
+  void recordOfVersion3ConfirmsEveryFinishedStatement() throws IOException {
+    runSql("CREATE TABLE earlier.t AS SELECT 1 AS a");
+    SqlRequest script =
+        SqlRequest.of(
+            "earlier",
+            """
+            CREATE TABLE IF NOT EXISTS earlier.t (a INTEGER); ALTER TABLE IF EXISTS earlier.u ADD b INT;
+            CREATE TABLE earlier.s (a INTEGER); DROP TABLE earlier.s;
+            INSERT INTO earlier.t VALUES (2); CREATE TABLE earlier.total AS FROM earlier.late""");
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("Statement 6 of 6 failed");
+    Files.write(
+        getRecord(script),
+        ReleasedFormat.encodeRecord(
+            3,
+            Map.of("digest", script.computeDigest(), "statementNumber", 6, "isFinished", false)));
+    runSql("CREATE TABLE earlier.late AS SELECT 4 AS a");
+    new VersionManager(getTable("earlier/t")).rollBack(1, null, /* isDryRun= */ false);
+
+    assertUndone(script, "Job 'earlier-5'");
+    assertThat(getTable("earlier/total").findHead()).isEmpty();
+  }
+
+  @Test
+  void movedRecordIsComparedWithTheTableOfItsWarehouse() throws IOException {
+    runSql("CREATE TABLE moved.t AS SELECT 1 AS a");
+    Environment standby = environment.withWarehouse(Location.of(directory.resolve("standby")));
+    TableCopier.copyTable(
+        getTable("moved/t"), Table.at(standby, standby.warehouse().resolve("moved/t")));
+    SqlRequest script = SqlRequest.of("moved", "INSERT INTO moved.t VALUES (2)");
+    runScript(script);
+
+    assertThatThrownBy(() -> runWithCopiedRecord(standby, script))
+        .hasMessageContainingAll("standby/moved/t", "has no such job");
+  }
+
+  @Test
+  void movedRecordDropsTheTableOfItsWarehouse() throws IOException {
+    runSql("CREATE TABLE original.t AS SELECT 1 AS a");
+    Environment standby = environment.withWarehouse(Location.of(directory.resolve("second")));
+    Table copy = Table.at(standby, standby.warehouse().resolve("original/t"));
+    TableCopier.copyTable(getTable("original/t"), copy);
+    SqlRequest script = SqlRequest.of("original", "DROP TABLE original.t");
+    new ScriptProgress(environment, script)
+        .recordStart(
+            1,
+            new WarehouseChange(
+                ObjectKind.TABLE,
+                "original.t",
+                getTable("original/t").getLocation(),
+                copy.loadHead().metadata().uuid(),
+                null));
+
+    runWithCopiedRecord(standby, script);
+
+    assertThat(getTable("original/t").findHead()).isPresent();
+    assertThat(copy.findHead()).isEmpty();
+  }
+
+  @Test
+  void dropIgnoresAJobWithTheIdOfAStatementOnAnotherTable() {
+    runQuery("migration-2", "migration/t");
+
+    runScript(
+        SqlRequest.of("migration", "DROP TABLE migration.t; CREATE TABLE migration.u (a INTEGER)"));
+
+    assertThat(getTable("migration/t").findHead()).isEmpty();
+  }
+
+  @Test
+  void dropIsRefusedIfAnotherRequestHasTheIdOfALaterStatement() {
+    runQuery("collision-2", "collision/t");
+    SqlRequest script =
+        SqlRequest.of("collision", "DROP TABLE collision.t; CREATE TABLE collision.t (a INTEGER)");
+
+    assertThatThrownBy(() -> runScript(script))
+        .hasMessageContainingAll("Statement 1 of 2 failed", "job 'collision-2'", "other options");
+    assertThat(selectRows("FROM collision.t")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void inputOfADroppedTableIsCompared() throws IOException {
+    Path feed = Files.createDirectory(directory.resolve("staged-feed"));
+    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,5\n");
+    SqlRequest script =
+        createScript(
+            "staged",
+            """
+            CREATE TABLE staged.s (id BIGINT, quantity BIGINT); INSERT INTO staged.s SELECT id, quantity FROM source;
+            CREATE TABLE staged.t AS FROM staged.s; DROP TABLE staged.s""",
+            feed);
+    runScript(script);
+    assertThat(listMessages(script)).noneMatch(message -> message.contains("Warning"));
+
+    Files.writeString(feed.resolve("b.csv"), "id,quantity\n2,6\n");
+    assertThat(listMessages(script)).anyMatch(message -> message.contains("b.csv"));
+
+    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,50\n");
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("has been written again");
   }
 
   @Test
@@ -246,8 +367,8 @@ class ScriptOutcomeTest extends StatementTestBase {
     }
     assertThat(
             new PublishedStatements(environment, script)
-                .findLaterJob(getTable("lagging/t").getLocation(), 1))
-        .contains("lagging-2");
+                .findLaterCommit(getTable("lagging/t").getLocation(), 1))
+        .contains(2);
 
     assertThat(runScript(script).job().isAlreadyCommitted()).isTrue();
   }
@@ -264,6 +385,34 @@ class ScriptOutcomeTest extends StatementTestBase {
 
       assertThat(selectRows("SHOW VIEWS FROM corrupt"))
           .isEqualTo(sql.startsWith("DROP") ? "[]" : "[[corrupt, v, VIEW]]");
+    }
+  }
+
+  private static List<String> listMessages(SqlRequest script) {
+    List<String> messages = new ArrayList<>();
+    cluster
+        .getStatements()
+        .runScript(
+            SqlSubmission.of(script),
+            state -> Optional.ofNullable(state.message()).ifPresent(messages::add));
+    return messages;
+  }
+
+  private static void runQuery(String jobId, String tablePath) {
+    cluster.runJob(
+        JobSubmission.of(
+            QueryRequest.of(jobId, getTable(tablePath).getLocation(), "SELECT 1 AS a", Map.of())),
+        progress -> {});
+  }
+
+  private static void runWithCopiedRecord(Environment standby, SqlRequest script)
+      throws IOException {
+    Path records = Files.createDirectories(standby.warehouse().resolve("_scripts").toPath());
+    Files.copy(getRecord(script), records.resolve(script.jobId()));
+    try (InProcessCluster other =
+        new InProcessCluster(
+            standby, WorkerSettings.of("standby", 1, directory.resolve("scratch")))) {
+      other.getStatements().runScript(SqlSubmission.of(script), state -> {});
     }
   }
 

@@ -9,7 +9,9 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
+import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableIdentity;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -125,10 +128,49 @@ public final class InputChanges {
     CommitResult result = requireNonNull(state.result());
     String commit =
         "Job '%s' was already published as version %s".formatted(result.jobId(), result.version());
+    return checkInventory(
+        table,
+        commit,
+        () -> InputInventory.findCommitted(table, result.jobId(), state.planId()),
+        table::findHead,
+        locationsByName,
+        isCompared);
+  }
+
+  /** Copies the inventory of a committed job, if it has one, to {@code copy}. */
+  public static void copyInventory(Table table, String jobId, JobState state, Location copy) {
+    InputInventory.findCommitted(table, jobId, state.planId())
+        .ifPresent(
+            inventory ->
+                table.getStore().putObject(copy, inventory.toPayload(), WriteCondition.NONE));
+  }
+
+  /** Checks a job of a dropped table by the {@code copy} that {@link #copyInventory} wrote. */
+  public static List<String> checkDroppedJob(
+      Table table,
+      String jobId,
+      Location copy,
+      Map<String, List<Location>> locationsByName,
+      Predicate<String> isCompared) {
+    return checkInventory(
+        table,
+        "Job '%s' was already published in a table that its script has dropped".formatted(jobId),
+        () -> InputInventory.findCopy(table, copy),
+        Optional::empty,
+        locationsByName,
+        isCompared);
+  }
+
+  private static List<String> checkInventory(
+      Table table,
+      String commit,
+      Supplier<Optional<InputInventory>> findInventory,
+      Supplier<Optional<TableHead>> findHead,
+      Map<String, List<Location>> locationsByName,
+      Predicate<String> isCompared) {
     List<String> warnings = new ArrayList<>();
     try {
-      InputInventory inventory =
-          InputInventory.findCommitted(table, result.jobId(), state.planId()).orElse(null);
+      InputInventory inventory = findInventory.get().orElse(null);
       if (inventory == null ? locationsByName.isEmpty() : inventory.inputs().isEmpty()) {
         return List.of();
       }
@@ -138,7 +180,7 @@ public final class InputChanges {
                 + ". The table has no inventory of its inputs, so changes to them are not detected");
       }
       InputChanges changes = new InputChanges(table);
-      TableIdentity identity = new TableIdentity(table, table.findHead());
+      TableIdentity identity = new TableIdentity(table, findHead.get());
       inventory
           .inputs()
           .forEach(

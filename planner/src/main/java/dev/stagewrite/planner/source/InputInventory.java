@@ -116,6 +116,10 @@ record InputInventory(
                     FORMAT.findRecord(table.getStore(), layout.getExpiredInventory(jobId, planId)));
   }
 
+  static Optional<InputInventory> findCopy(Table table, Location copy) {
+    return FORMAT.findRecord(table.getStore(), copy);
+  }
+
   Payload toPayload() {
     return Payload.of(FORMAT.encodeRecord(this));
   }

@@ -192,6 +192,10 @@ public final class StatementBinder {
     }
     String query = create.query();
     String fields = create.partitionFields();
+    // An open job does not prove that a job created the table: OR REPLACE opens on any table.
+    boolean isMarkedPlaceholder =
+        head.filter(found -> new JobProperties(found).isPlaceholder(/* hasOpenJob= */ false))
+            .isPresent();
     QueryRequest resolved =
         request
             .withSql(
@@ -205,7 +209,7 @@ public final class StatementBinder {
                                             column.typeSql(), Sql.quoteIdentifier(column.name()))))
                     : resolver.resolveQuery(query, name -> true))
             .withPartitionBy(fields == null || fields.isEmpty() ? List.of() : List.of(fields))
-            .withUnpartitioned(fields == null ? head.isPresent() && !tableExists : fields.isEmpty())
+            .withUnpartitioned(fields == null ? isMarkedPlaceholder : fields.isEmpty())
             .withSortBy(create.sortTerms())
             .withProperties(listProperties(create));
     Set<String> requiredNames =

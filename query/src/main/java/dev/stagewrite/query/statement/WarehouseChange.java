@@ -42,6 +42,11 @@ public record WarehouseChange(
         : Optional.empty();
   }
 
+  /** Returns a copy with another {@code location}. */
+  public WarehouseChange withLocation(Location value) {
+    return new WarehouseChange(kind, name, value, expectedVersion, definition);
+  }
+
   /** Applies the change unless it was applied before, and returns its description. */
   public String applyChange(Environment environment) {
     if (definition == null) {
