@@ -1,4 +1,4 @@
-"""A store behind an HTTP proxy that blocks selected requests."""
+"""A store behind an HTTP proxy that blocks or fails selected requests."""
 
 import contextlib
 import http.client
@@ -7,8 +7,10 @@ import re
 import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 
+from support.commands import LAUNCHER
 from support.nodes import (
     BUCKET,
     Node,
@@ -19,14 +21,16 @@ from support.nodes import (
 from support.scenario import SETUP_TIMEOUT_SECONDS, directory, require_setup, wait_until
 
 WAREHOUSE_URL = f"s3://{BUCKET}/tables"
+LISTING_PATTERN = r"GET .*[?&]list-type="
 
 
 class ProxiedStore:
-    """One store node. blocked_pattern is a regular expression over 'METHOD /bucket/key'."""
+    """One store node. Patterns are regular expressions over 'METHOD /bucket/key'."""
 
     def __init__(self) -> None:
         (self.node,) = start_nodes(create_stores(1))
         self.blocked_pattern: str | None = None
+        self.failing_pattern: str | None = None
         self.has_blocked_request = threading.Event()
         self.is_unblocked = threading.Event()
         store = self
@@ -54,6 +58,9 @@ class ProxiedStore:
     def forward_request(self, handler: BaseHTTPRequestHandler) -> None:
         body = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
         request = f"{handler.command} {handler.path}"
+        if self.failing_pattern and re.match(self.failing_pattern, request):
+            handler.send_error(503)
+            return
         if self.blocked_pattern and re.match(self.blocked_pattern, request):
             self.has_blocked_request.set()
             self.is_unblocked.wait()
@@ -80,7 +87,9 @@ class ProxiedStore:
             f"no request matched {self.blocked_pattern!r}",
         )
 
-    def start_cluster(self, *coordinator_options: object) -> Node:
+    def start_cluster(
+        self, *coordinator_options: object, launcher: Path = LAUNCHER
+    ) -> Node:
         """Start a coordinator and a worker that use the proxy, and return the former."""
         coordinator = Node(
             "coordinator", "coordinator", *coordinator_options, heap_size="2g"
@@ -97,6 +106,7 @@ class ProxiedStore:
             heap_size="1g",
         )
         for node in (coordinator, worker):
+            node.launcher = launcher
             node.environment = {
                 **self.environment,
                 "STAGEWRITE_COORDINATORS": coordinator.url,

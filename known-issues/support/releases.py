@@ -7,7 +7,7 @@ from pathlib import Path
 from support.commands import LAUNCHER
 from support.scenario import IS_CONTROL, ROOT
 
-COMMITS = {"0.1.0": "e666e59", "0.2.0": "c601b19"}
+COMMITS = {"0.1.0": "e666e59", "0.2.0": "c601b19", "0.4.0": "883dc210"}
 
 
 def build_release(version: str, *, is_trigger: bool = True) -> Path:
