@@ -381,3 +381,6 @@ SELECT round(id / 2) FROM t amount WHERE EXISTS (FROM t u WHERE amount.id = u.id
 
 SELECT COLUMNS(p.*)::DECIMAL(4, 2) FROM (SELECT {'a': '1.2345e1', 'b': '1.25'} AS p)
 -- 12.35|1.25
+
+SELECT amount / 0.05 AS q, (SELECT floor(q)) FROM t
+-- error: alias of an outer query

@@ -107,6 +107,20 @@ class RewritePipelineTest {
   }
 
   @Test
+  void keepsTheStarsOfAChainOfCtes() {
+    String sql =
+        rewriteSql(
+            """
+            WITH a AS (SELECT 1 AS unread, 4.10 / 0.05 AS q), b AS (SELECT *, q / 2 AS r FROM a),
+              c AS (FROM b WHERE q >= 82), d AS (FROM c)
+            SELECT floor(q), floor(r), (SELECT count(*) FROM (FROM d UNION SELECT 1, 4.10 / 0.05, 4.10 / 0.05 / 2)) FROM d
+            """);
+
+    assertThat(sql.substring(sql.indexOf("b AS"), sql.indexOf("d AS"))).doesNotContain("unread");
+    assertThat(queryRows(sql)).isEqualTo("82.0|41.0|1");
+  }
+
+  @Test
   void shortensLongInLists() {
     String items =
         IntStream.range(2, 1200).mapToObj(String::valueOf).collect(Collectors.joining(", "));

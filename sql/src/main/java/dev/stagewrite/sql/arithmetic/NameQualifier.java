@@ -4,6 +4,7 @@ import dev.stagewrite.engine.Column;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.arithmetic.Origin.TableRow;
+import dev.stagewrite.sql.syntax.Cte;
 import dev.stagewrite.sql.syntax.FromItem;
 import dev.stagewrite.sql.syntax.InvalidInputs;
 import dev.stagewrite.sql.syntax.Item;
@@ -24,6 +25,7 @@ import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Operation;
 import dev.stagewrite.sql.syntax.SqlExpression.PositionalReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Star;
+import dev.stagewrite.sql.syntax.SqlExpression.Subquery;
 import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import dev.stagewrite.sql.syntax.TableSource.DerivedTable;
@@ -38,6 +40,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +49,8 @@ import org.jspecify.annotations.Nullable;
  * Writes a query so that each name has one meaning wherever a rule copies or moves it, and so that
  * nothing reads a column that a rule adds. Every table gets an alias that no inner query has, and
  * every column is qualified by it. Stars, whole rows, positions and NATURAL become lists of
- * columns. Only the names of select items and of lambda parameters, and the expressions of a PIVOT,
- * stay unqualified.
+ * columns, except the plain star of a CTE that only filters or extends one table. Only the names of
+ * select items and of lambda parameters, and the expressions of a PIVOT, stay unqualified.
  */
 public final class NameQualifier {
   private static final String TABLE_PREFIX = "stagewrite_table_";
@@ -57,12 +60,37 @@ public final class NameQualifier {
   private final IdentityHashMap<SqlNode, List<String>> keysByJoin = new IdentityHashMap<>();
   private final IdentityHashMap<FromItem, String> aliasesByTable = new IdentityHashMap<>();
 
+  private final Set<SqlNode> plainStarSelects;
+
   /** The innermost SELECT around a node, and the number of queries around it. */
   private record Position(@Nullable Select select, int depth) {}
 
   private NameQualifier(AnalysisContext context) {
     this.context = context;
     names = new NameResolver(context);
+    plainStarSelects =
+        Expressions.toIdentitySet(
+            context.getQuery().ctes().stream()
+                .map(Cte::query)
+                .filter(NameQualifier::canKeepStars)
+                .map(Query::body));
+  }
+
+  /**
+   * Returns whether the stars of a top-level CTE stay, so that a chain of CTEs does not repeat all
+   * columns in each. Only the exact arithmetic adds columns to such a CTE's table, and it excludes
+   * them from a plain star.
+   */
+  private static boolean canKeepStars(Query query) {
+    return query.modifiers().isEmpty()
+        && query.body() instanceof Select select
+        && select.from().source() instanceof NamedTable
+        && select.groupBy().equals(GroupBy.NONE)
+        && !select.hasNode(Subquery.class)
+        && select.items().stream()
+            .allMatch(
+                item ->
+                    item.equals(new Item(new Star())) || !item.expression().hasNode(Star.class));
   }
 
   /**
@@ -200,7 +228,8 @@ public final class NameQualifier {
         clause -> mapper.mapNode(stars.expandFilters(select, (SqlExpression) clause));
     SqlExpression where = select.where();
     return new Select(
-        stars.expandItems(select).stream().map(item -> mapNamedItem(item, mapper)).toList(),
+        (plainStarSelects.contains(select) ? select.items() : stars.expandItems(select))
+            .stream().map(item -> mapNamedItem(item, mapper)).toList(),
         mapper.mapChild(select.from()),
         where == null ? null : mapper.mapChild(stars.expandCondition(select, where)),
         new GroupBy(
