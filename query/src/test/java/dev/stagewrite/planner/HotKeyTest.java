@@ -306,6 +306,7 @@ class HotKeyTest {
         .filteredOn(text -> text.contains("TRY("))
         .isNotEmpty()
         .allMatch(text -> text.contains("TRY((CASE WHEN TRY_CAST("))
+        .noneMatch(text -> text.contains("TRY_CAST('x'"))
         .noneMatch(text -> text.matches("(?s).*TRY\\(((?!IS TRUE\\), true).)*sqrt.*"));
   }
 

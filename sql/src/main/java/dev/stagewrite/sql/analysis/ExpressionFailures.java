@@ -21,13 +21,13 @@ public final class ExpressionFailures {
       Set.of(
           ("|| concat concat_ws lower lcase upper ucase trim ltrim rtrim replace reverse length len strlen md5 hash "
                   + "contains prefix suffix starts_with ends_with ~~ !~~ ~~* !~~* if nullif least greatest "
-                  + "isnan isinf isfinite year quarter month day struct_extract")
+                  + "isnan isinf isfinite year quarter month day epoch_us struct_extract")
               .split(" ", -1));
 
   /** The functions that accept all values of their first argument, if the others are valid. */
   private static final Set<String> FIRST_ARGUMENT_TOTAL_FUNCTIONS =
       Set.of(
-          "% left right substr substring split_part regexp_matches regexp_full_match regexp_extract regexp_replace"
+          "% make_timestamp left right substr substring split_part regexp_matches regexp_full_match regexp_extract regexp_replace"
               .split(" ", -1));
 
   private ExpressionFailures() {}

@@ -179,10 +179,15 @@ public final class SqlPrinter {
     for (int index = tokens.size() - 2; index >= 0; index--) {
       if (tokens.get(index).matches("CAST") && tokens.get(index + 1).matches("(")) {
         TokenReader cast =
-            new TokenReader(condition.substring(tokens.get(index).end())).readParentheses();
-        branches.append(
-            " WHEN TRY_CAST(%1$s %2$s) IS NULL AND (%1$s) IS NOT NULL THEN true"
-                .formatted(cast.readUntil("AS").readText(), cast.readText()));
+            new TokenReader(condition, tokens.subList(index + 1, tokens.size())).readParentheses();
+        String operand = cast.readUntil("AS").readText();
+        // Each literal has a cast, which needs no test.
+        if (SqlLexer.listTokens(operand).stream()
+            .anyMatch(token -> ExpressionFactory.isColumnName(token.text()))) {
+          branches.append(
+              " WHEN TRY_CAST(%1$s %2$s) IS NULL AND (%1$s) IS NOT NULL THEN true"
+                  .formatted(operand, cast.readText()));
+        }
       }
     }
     return branches.isEmpty() ? condition : "CASE" + branches + " ELSE " + condition + " END";

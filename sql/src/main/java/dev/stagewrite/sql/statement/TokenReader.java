@@ -17,7 +17,8 @@ public final class TokenReader {
     this(sql, SqlLexer.listTokens(sql));
   }
 
-  TokenReader(String sql, List<Token> tokens) {
+  /** Creates a cursor in {@code tokens}, which are consecutive tokens of {@code sql}. */
+  public TokenReader(String sql, List<Token> tokens) {
     this.sql = sql;
     this.tokens = tokens;
   }
