@@ -254,6 +254,9 @@ class AssignmentTest extends StatementTestBase {
         "INSERT INTO ns.t SELECT status, status FROM feed",
         "INSERT INTO ns.t SELECT NULL, status FROM feed WHERE status = 'late'",
         "INSERT INTO ns.t SELECT NULL, serialized FROM feed",
+        "INSERT INTO ns.t SELECT billed, {'billed': billed} FROM feed",
+        "INSERT INTO ns.t SELECT billed, {'billed': billed}::JSON FROM feed",
+        "INSERT INTO ns.t SELECT p.kg, p::JSON FROM feed",
         "INSERT INTO ns.t (v) SELECT billed FROM feed WHERE billed <> quoted",
         "INSERT INTO ns.t (v) SELECT billed FROM feed ORDER BY billed",
         "INSERT INTO ns.t (v) SELECT billed::VARCHAR FROM feed WHERE billed > 1",
@@ -263,7 +266,7 @@ class AssignmentTest extends StatementTestBase {
     writeFeed(
         "jsonl",
         """
-        {"p": {"status": "late"}, "status": "late", "serialized": "[1]", "billed": 10.5, "quoted": 10.50}
+        {"p": {"status": "late", "kg": 1e3}, "status": "late", "serialized": "[1]", "billed": 10.5, "quoted": 10.50}
         {"billed": 9.25}""");
     run("CREATE TABLE ns.t (v VARCHAR, j JSON)");
 

@@ -41,6 +41,9 @@ public final class TextRetyper {
   /** The structs and lists of which the statement reads a part. */
   private final Set<List<String>> containerPaths = new HashSet<>();
 
+  /** The structs and lists that are converted to JSON. */
+  private final Set<List<String>> documentPaths = new HashSet<>();
+
   /** The values that are used as SQL values, whose strings the type JSON would quote. */
   private final Set<List<String>> nonJsonPaths = new HashSet<>();
 
@@ -136,12 +139,19 @@ public final class TextRetyper {
     addPaths(tracer.getOperandOrigins(), typedPaths);
     addPaths(tracer.getContainerOrigins(), containerPaths);
     addPaths(tracer.getTextOperandOrigins(), nonJsonPaths);
+    // The type of a part of a document decides whether it is a JSON string.
+    for (Origin origin : tracer.getDocumentOrigins()) {
+      addPaths(Set.of(origin), origin.position().isEmpty() ? documentPaths : typedPaths);
+    }
     Set<Origin> printedOrigins = new HashSet<>();
     for (int index = 0; index < tracer.getResultCount(); index++) {
       for (Origin origin : tracer.getResultOrigins(index)) {
         Optional<SqlType> target =
             index < probe.targets().size() ? probe.targets().get(index) : Optional.empty();
         for (String name : origin.position()) {
+          if (target.equals(Optional.of(JsonColumns.JSON))) {
+            addPaths(Set.of(origin), typedPaths);
+          }
           target = target.flatMap(type -> ValueConversion.findChildType(type, name));
         }
         if (target.isEmpty()) {
@@ -380,6 +390,9 @@ public final class TextRetyper {
   /** Returns whether {@code newType} at {@code path} would change another use of the value. */
   private boolean hasConflict(List<String> path, SqlType newType) {
     return overlapsAny(path, typedPaths)
+        || (!documentPaths.contains(path)
+            && !newType.equals(JsonColumns.JSON)
+            && overlapsAny(path, documentPaths))
         || containerPaths.stream().anyMatch(container -> Origin.startsWith(container, path))
         || (newType.equals(JsonColumns.JSON) && overlapsAny(path, nonJsonPaths));
   }
