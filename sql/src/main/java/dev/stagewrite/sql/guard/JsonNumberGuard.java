@@ -221,9 +221,9 @@ public final class JsonNumberGuard {
       String exactList =
           "list_transform(%s, lambda stagewrite_item: %s%s)"
               .formatted(markedLookup, removeMarkers("stagewrite_item"), cast);
-      // A list of paths must stay a constant, so it cannot be a parameter of the lambda.
+      // A list of paths must stay a constant, and a computed one is none inside a lambda.
       return editor.createExpression(
-          document instanceof ColumnReference
+          document instanceof ColumnReference && isLiteralPath(path)
               ? "invoke(lambda stagewrite_list: CASE WHEN regexp_matches(stagewrite_list::VARCHAR, '\\d[.e]') THEN %s ELSE stagewrite_list END, %s($1, $2))"
                   .formatted(exactList, function)
               : exactList,
@@ -257,6 +257,12 @@ public final class JsonNumberGuard {
             .formatted(Let.formatName(3), body.replace("$3", Let.formatName(3)), call),
         document,
         path);
+  }
+
+  private static boolean isLiteralPath(SqlExpression path) {
+    return path instanceof Literal
+        || (!path.listChildren().isEmpty()
+            && path.listChildren().stream().allMatch(Literal.class::isInstance));
   }
 
   private static String removeMarkers(String value) {
