@@ -230,6 +230,8 @@ def test_job_id_appends_again_after_a_rollback(project):
     table, version = project.publish_version("events")
     project.run_dbt("run --select events", "2027-01-02")
     project.roll_back(table, version)
+    model = (project.directory / "models/events.sql").read_text()
+    project.write_model("events", f"{model} LIMIT 100")
 
     for _ in range(2):
         project.run_dbt("run --select events", "2027-01-02")

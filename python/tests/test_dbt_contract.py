@@ -1,5 +1,6 @@
 """A setting of dbt is obeyed or refused, and a model is all or nothing. bin/test-dbt runs it."""
 
+import json
 import signal
 from contextlib import contextmanager
 
@@ -69,9 +70,11 @@ def test_seed_keeps_scale_offset_and_digits(project):
         "1.50,100.00,2027-01-01T10:00:00+02:00,12345678901234567890\n"
         "2.10,200.00,2027-01-01T10:00:00Z,\n",
     )
+    project.write_file("seeds/balances.csv", f"amount\n{0.1 + 0.2 - 0.3}\n1250000.5\n")
 
-    project.run_dbt("seed --select cutoffs")
+    project.run_dbt("seed --select cutoffs balances")
 
+    assert project.read_rows("balances", "round(sum(amount), 1)") == [("1250000.5",)]
     columns = "rate, fee, hour(cutoff::TIMESTAMPTZ), code"
     assert project.read_rows("cutoffs", columns) == [
         ("1.50", "100.00", 8, "12345678901234567890"),
@@ -90,7 +93,7 @@ def test_failed_model_keeps_its_relation(project):
     project.run_dbt("run --select m_*")
     project.write_model("m_invalid_view", "SELECT misspelled")
     project.write_model("m_recursive_view", "FROM {{ this }}")
-    project.write_model("m_valid_view", "SELECT 2 AS id")
+    project.write_model("m_valid_view", "SELECT 2 AS id, INTERVAL 1 DAY AS age")
     project.write_model("m_table", f"{table_config} SELECT {failing_value} AS id")
     write_incremental(
         project, "m_synced", sync_options, f"SELECT {failing_value} AS id"
@@ -100,7 +103,7 @@ def test_failed_model_keeps_its_relation(project):
 
     for name in ("m_invalid_view", "m_recursive_view", "m_table"):
         assert project.read_rows(name) == [(1,)]
-    assert project.read_rows("m_valid_view") == [(2,)]
+    assert project.read_rows("m_valid_view", "id") == [(2,)]
     assert project.read_rows("m_synced") == [(1, "x")]
 
 
@@ -264,6 +267,55 @@ def test_interrupted_append_publishes_nothing(
     assert get_job().phase == expected_phase
     project.run_dbt("run --select days", "2")
     assert project.read_rows("days") == [("1",), ("2",)]
+
+
+def test_fail_fast_restores_a_view_and_writes_its_results(cluster, project):
+    table_config = "{{ config(materialized='table') }}"
+    project.run_sql(f"CREATE VIEW {project.schema}.m_table AS SELECT 1 AS id")
+    project.write_model("m_table", f"{table_config} FROM range(3)")
+    # This model fails as soon as the other has dropped its view.
+    project.write_model(
+        "m_failing",
+        "{% for _ in range(10000) if execute %}"
+        f"{{% do run_query('FROM {project.schema}.m_table') %}}{{% endfor %}} SELECT 1",
+    )
+
+    with cluster.pause_worker():
+        project.run_dbt("run --select m_* --fail-fast --threads 2", expected_status=1)
+
+    results = json.loads((project.directory / "target/run_results.json").read_text())
+    assert [result["status"] for result in results["results"]].count("success") == 0
+    assert project.read_rows("m_table") == [(1,)]
+
+
+def test_date_snapshot_runs_again_and_empty_run_keeps_columns(project):
+    project.write_file(
+        "snapshots/m_history.sql",
+        "{% snapshot m_history %}{{ config(unique_key='id', strategy='timestamp',"
+        " updated_at='day', hard_deletes='invalidate') }}"
+        " SELECT 1 AS id, DATE '2027-01-01' AS day {% endsnapshot %}",
+    )
+    options = "unique_key='id', on_schema_change='sync_all_columns'"
+    write_incremental(project, "m_pivot", options, "SELECT 1 AS id, 2 AS air")
+    project.run_dbt("build --select m_*")
+    write_incremental(project, "m_pivot", options, "SELECT 1 AS id")
+
+    project.run_dbt("build --empty --select m_*")
+
+    assert project.read_rows("m_pivot") == [(1, 2)]
+
+
+def test_model_runs_again_if_its_view_is_replaced(cluster, project):
+    view = f"{project.schema}.recent"
+    project.run_sql(f"CREATE VIEW {view} AS FROM range(1)")
+    project.write_model("days", f"{{{{ config(materialized='table') }}}} FROM {view}")
+
+    with hold_job(cluster, project, "days", "run --select days", "1") as (process, _):
+        project.run_sql(f"CREATE OR REPLACE VIEW {view} AS FROM range(2)")
+    output, _ = process.communicate(timeout=60)
+
+    assert process.returncode == 0, output
+    assert project.read_rows("days") == [(0,), (1,)]
 
 
 def test_append_is_refused_after_a_concurrent_build(cluster, project):

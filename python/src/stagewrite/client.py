@@ -11,7 +11,7 @@ from typing import Any
 
 from stagewrite._progress import ProgressReporter
 from stagewrite._transport import Transport
-from stagewrite.errors import StagewriteError, create_error
+from stagewrite.errors import InvalidInputError, StagewriteError, create_error
 from stagewrite.query import Query
 from stagewrite.responses import (
     JobComparison,
@@ -153,7 +153,8 @@ class Client:
             should_restart: Whether an open job of the script is planned again.
             on_progress: Receives each state of each statement, including its result.
             on_staged: If it is given, each job stages its rows, and commits only after
-                this function has returned. An exception from it aborts the job.
+                this function has returned. An exception from it aborts the job. A job
+                whose view or input was replaced meanwhile is staged a second time.
         """
         job_id = uuid.uuid4().hex if job_id is None else job_id
         script = Script(sql=script) if isinstance(script, str) else script
@@ -179,6 +180,7 @@ class Client:
         submission: Mapping[str, Any],
         on_progress: Callable[[StatementResult], object] | None,
         on_staged: Callable[[JobProgress], object],
+        can_restart: bool = True,
     ) -> StatementResult:
         state = self._await_statement(
             {**submission, "shouldOnlyStage": True}, on_progress
@@ -191,8 +193,19 @@ class Client:
             except Exception:
                 self.abort_job(state.job.key.table, state.job.key.job_id)
                 raise
-        return self._await_statement(
-            {**submission, "shouldRestart": False}, on_progress
+        try:
+            return self._await_statement(
+                {**submission, "shouldRestart": False}, on_progress
+            )
+        except InvalidInputError as error:
+            # The second submission refuses a view or an input that changed after planning.
+            if not can_restart or state.job is None or "--restart" not in str(error):
+                raise
+        return self._stage_and_commit(
+            {**submission, "shouldRestart": True},
+            on_progress,
+            on_staged,
+            can_restart=False,
         )
 
     def _await_statement(

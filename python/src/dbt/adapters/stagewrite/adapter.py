@@ -37,6 +37,10 @@ _CATALOG_COLUMNS = [
 ]
 
 
+def _format_script_id(job_id: str, scope: str) -> str:
+    return f"{job_id}-{hashlib.sha256(scope.encode()).hexdigest()[:16]}"
+
+
 @dataclass(frozen=True, eq=False, repr=False)
 class StagewriteRelation(BaseRelation):
     """A table or view. One of the warehouse is named without a database."""
@@ -74,7 +78,9 @@ class StagewriteAdapter(SQLAdapter):
         # The trailing zeros of 1.50 count: the next edit of that price can be 1.55.
         scale = max((-value.as_tuple().exponent for value in values), default=0)
         if scale > 0:
-            return f"DECIMAL(38, {scale})"
+            # A printed float such as 5.551115123125783e-17 must leave digits for sums.
+            integer_digit_count = max(1, *(value.adjusted() + 1 for value in values))
+            return f"DECIMAL(38, {min(scale, max(18, 28 - integer_digit_count))})"
         return cls.convert_integer_type(agate_table, col_idx)
 
     @classmethod
@@ -192,20 +198,34 @@ class StagewriteAdapter(SQLAdapter):
         ((definition,),) = (
             row.values() for row in self._select_rows(f"SHOW CREATE VIEW {view}")
         )
-        self.connections.run_script(f"DROP VIEW {view}")
+        self.connections.run_script(f"DROP VIEW {view}", is_cancelable=False)
         try:
             response: AdapterResponse = self.publish_rows(sql, is_refresh)
         except DbtRuntimeError:
             # This is refused if the table was published after all.
             with suppress(DbtRuntimeError):
-                self.connections.run_script(definition)
+                self.connections.run_script(definition, is_cancelable=False)
             raise
         return response
 
     @available
+    def replace_table(self, table: str, sql: str) -> AdapterResponse:
+        """Drop `table`, and run `sql`, which creates a view, even if dbt is cancelled."""
+        self.connections.run_script(
+            f"DROP TABLE IF EXISTS {table}", is_cancelable=False
+        )
+        return create_response(self.connections.run_script(sql, is_cancelable=False))
+
+    @available
     def reads_own_table(self, table: str, sql: str) -> bool:
         """Plan the query `sql`, and return whether it reads `table`."""
-        return bool(self._explain_overwrite(table, sql).get("readsTable"))
+        # A table cannot store every type of a query, such as INTERVAL.
+        items = ", ".join(
+            f"{self.quote(column.name)}::VARCHAR AS column_{index}"
+            for index, column in enumerate(self.get_column_schema_from_query(sql))
+        )
+        plan = self._explain_overwrite(table, f"SELECT {items} FROM ({sql}\n)")
+        return bool(plan.get("readsTable"))
 
     def _explain_overwrite(self, table: str, sql: str) -> dict[str, Any]:
         return self._explain_statement(
@@ -244,17 +264,18 @@ class StagewriteAdapter(SQLAdapter):
                 )
 
         # The id refuses any other text, so invalid SQL must fail before it is recorded.
-        self._explain_statement(sql)
+        location = self._explain_statement(sql)["table"]
         scope = table + build_id
-        while True:
-            state = self._run_once(
-                sql,
-                job_id,
-                scope,
-                lambda _: check_build("Nothing was appended; repeat the model"),
-            )
-            if state is not None:
-                break
+        state = None
+        while state is None:
+            script_id = _format_script_id(job_id, scope)
+            # A rolled-back script id would refuse corrected SQL, and another user.
+            if self._get_script_phase(location, script_id) != "ROLLED_BACK":
+                state = self._run_once(
+                    sql,
+                    script_id,
+                    lambda _: check_build("Nothing was appended; repeat the model"),
+                )
             scope += " again"
         response = create_response(state)
         check_build(f"If its rows ({response}) follow that build, roll them back")
@@ -263,23 +284,40 @@ class StagewriteAdapter(SQLAdapter):
     @available
     def mark_build(self, sql: str, build_id: str) -> bool:
         """Run `sql` once for `build_id`. Return False if it was undone or aborted."""
-        return self._run_once(sql, "dbt-build-mark", build_id) is not None
+        script_id = _format_script_id("dbt-build-mark", build_id)
+        return self._run_once(sql, script_id, is_cancelable=False) is not None
+
+    @available
+    def confirm_build_mark(self, sql: str, build_id: str) -> bool:
+        """Do `mark_build`, but only read a published mark, which may be another user's."""
+        phase = self._get_script_phase(
+            self._explain_statement(sql)["table"],
+            _format_script_id("dbt-build-mark", build_id),
+        )
+        if phase in ("COMMITTED", "ROLLED_BACK"):
+            return phase == "COMMITTED"
+        return bool(self.mark_build(sql, build_id))
+
+    def _get_script_phase(self, table_location: str, script_id: str) -> str:
+        """Return the phase of the job of a script's first statement."""
+        phase: str = self.connections.get_job_phase(table_location, f"{script_id}-1")
+        return phase
 
     def _run_once(
         self,
         sql: str,
-        job_id: str,
-        scope: str,
+        script_id: str,
         on_staged: Callable[[JobProgress], None] | None = None,
+        is_cancelable: bool = True,
     ) -> StatementResult | None:
         """Return None if the job of an earlier run of `sql` was undone or aborted."""
-        digest = hashlib.sha256(scope.encode()).hexdigest()[:16]
         phases: set[str] = set()
         try:
             state: StatementResult = self.connections.run_script(
                 sql,
-                f"{job_id}-{digest}",
+                script_id,
                 should_restart=True,
+                is_cancelable=is_cancelable,
                 on_job=lambda job: phases.add(job.phase),
                 on_staged=on_staged,
             )

@@ -1,5 +1,6 @@
 """The profile of a cluster, and the connection that runs statements on it."""
 
+import threading
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -17,7 +18,7 @@ from dbt_common.exceptions import DbtDatabaseError
 from dbt_common.invocation import get_invocation_id
 
 import stagewrite
-from stagewrite.responses import JobKey, JobProgress
+from stagewrite.responses import JobProgress
 
 WAREHOUSE_DATABASE = "warehouse"
 """dbt's name for the cluster's warehouse. Any other database is a catalog."""
@@ -65,8 +66,8 @@ class StagewriteConnectionManager(BaseConnectionManager):
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
-        self._open_jobs: dict[str, JobKey] = {}
-        """The job of each running script, by script id."""
+        self._cancelling_thread: threading.Thread | None = None
+        """The caller of `cancel_open`, which still runs the on-run-end hooks."""
 
     @classmethod
     def open(cls, connection: Connection) -> Connection:
@@ -90,12 +91,21 @@ class StagewriteConnectionManager(BaseConnectionManager):
     def commit(self) -> None:
         pass
 
-    def cancel_open(self) -> None:
-        """Abort the running jobs. One that is missed stages its rows, and never commits."""
-        client: stagewrite.Client = self.get_thread_connection().handle
-        for key in list(self._open_jobs.values()):
-            with suppress(stagewrite.StagewriteError):
-                client.abort_job(key.table, key.job_id)
+    def cancel_open(self) -> list[str]:
+        """Make the other threads abort their jobs and start no further statement."""
+        self._cancelling_thread = threading.current_thread()
+        with self.lock:
+            return [
+                connection.name
+                for key, connection in self.thread_connections.items()
+                if key != self.get_thread_identifier() and connection.state == "open"
+            ]
+
+    def get_job_phase(self, table_location: str, job_id: str) -> str:
+        """Return the phase of any user's job; NOT_RUNNING if there is none."""
+        with self.exception_handler(job_id):
+            client: stagewrite.Client = self.get_thread_connection().handle
+            return str(client.get_progress(table_location, job_id).phase)
 
     def execute(
         self,
@@ -123,6 +133,7 @@ class StagewriteConnectionManager(BaseConnectionManager):
         row_limit: int | None = None,
         incremental: Literal["AUTOMATIC"] | None = None,
         should_restart: bool = False,
+        is_cancelable: bool = True,
         on_job: Callable[[JobProgress], object] | None = None,
         on_staged: Callable[[JobProgress], object] | None = None,
     ) -> stagewrite.StatementResult:
@@ -130,17 +141,44 @@ class StagewriteConnectionManager(BaseConnectionManager):
 
         Args:
             job_id: The default is new, and names dbt's invocation.
+            is_cancelable: False for a statement that must also run after `cancel_open`.
             on_job: Receives each progress of a write.
             on_staged: Raises to abort a write that is about to commit.
         """
         script_id = job_id or f"dbt-{get_invocation_id()}-{uuid.uuid4().hex}"
 
-        def track_job(state: stagewrite.StatementResult) -> None:
-            if state.job is not None:
-                self._open_jobs[script_id] = state.job.key
-                if on_job is not None:
-                    on_job(state.job)
+        is_commit_requested = False
 
+        def is_cancelled() -> bool:
+            return is_cancelable and self._cancelling_thread not in (
+                None,
+                threading.current_thread(),
+            )
+
+        def check_cancellation() -> None:
+            if is_cancelled():
+                raise DbtDatabaseError("The statement was cancelled")
+
+        def track_job(state: stagewrite.StatementResult) -> None:
+            if state.job is not None and on_job is not None:
+                on_job(state.job)
+            if state.is_finished or not is_cancelled():
+                return
+            if state.job is not None:
+                # The next poll returns the outcome, or repeats an abort that came too early.
+                with suppress(stagewrite.StagewriteError):
+                    client.abort_job(state.job.key.table, state.job.key.job_id)
+            elif not is_commit_requested:
+                check_cancellation()
+
+        def approve_commit(job: JobProgress) -> None:
+            nonlocal is_commit_requested
+            if on_staged is not None:
+                on_staged(job)
+            check_cancellation()
+            is_commit_requested = True
+
+        check_cancellation()
         with self.exception_handler(sql):
             connection = self.get_thread_connection()
             profile = connection.credentials
@@ -154,16 +192,13 @@ class StagewriteConnectionManager(BaseConnectionManager):
                 row_limit=row_limit or _MAXIMUM_ROW_LIMIT,
                 incremental=incremental,
             )
-            try:
-                return client.run_sql(
-                    script,
-                    script_id,
-                    should_restart=should_restart,
-                    on_progress=track_job,
-                    on_staged=on_staged or (lambda job: None),
-                )
-            finally:
-                self._open_jobs.pop(script_id, None)
+            return client.run_sql(
+                script,
+                script_id,
+                should_restart=should_restart,
+                on_progress=track_job,
+                on_staged=approve_commit,
+            )
 
 
 def create_response(state: stagewrite.StatementResult) -> AdapterResponse:

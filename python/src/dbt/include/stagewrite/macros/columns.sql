@@ -48,9 +48,9 @@
   {{ return(columns) }}
 {% endmacro %}
 
-{# Runs after the model's rows are published, so that a failed model keeps every value. #}
+{# Runs after the model's rows are published, so that a failed model keeps every value. With --empty or --sample, a pivot lacks columns. #}
 {% macro stagewrite_drop_columns(relation, model_columns) %}
-  {% if stagewrite_get_schema_policy() == "sync_all_columns" %}
+  {% if stagewrite_get_schema_policy() == "sync_all_columns" and not flags.EMPTY and not invocation_args_dict.get("sample") %}
     {% for column in adapter.get_columns_in_relation(relation) if column.name | lower not in stagewrite_list_names(model_columns) %}
       {% do run_query("ALTER TABLE " ~ relation ~ " DROP COLUMN " ~ adapter.quote(column.name)) %}
     {% endfor %}

@@ -20,9 +20,10 @@
 {% endmacro %}
 
 {# A rollback to a version of release 0.4.0 keeps table properties. This publishes one version after each build, and returns false if a rollback has undone it. #}
-{% macro stagewrite_mark_build(relation, build_id, is_single_job_build) %}
+{% macro stagewrite_mark_build(relation, build_id, is_single_job_build, is_marked=false) %}
   {% set properties = "'dbt.marked-build-id' = '" ~ build_id ~ "'" ~ (", 'dbt.single-job-build-id' = '" ~ build_id ~ "'" if is_single_job_build else "") %}
-  {{ return(adapter.mark_build("ALTER TABLE " ~ relation ~ " SET (" ~ properties ~ ")", relation ~ build_id)) }}
+  {% set mark_build = adapter.confirm_build_mark if is_marked else adapter.mark_build %}
+  {{ return(mark_build("ALTER TABLE " ~ relation ~ " SET (" ~ properties ~ ")", relation ~ build_id)) }}
 {% endmacro %}
 
 {% macro stagewrite_append_job(relation, sql, job_id) %}
@@ -32,7 +33,7 @@
   {# A mark that follows the build later cannot show whether a rollback came between them. #}
   {% set is_marked = "'dbt.marked-build-id' = '" ~ build_id ~ "'" in definition %}
   {% set needs_mark = not build_id or "'dbt.marked-build-id'" in definition %}
-  {% if needs_mark and not (is_marked and stagewrite_mark_build(relation, build_id, is_single_job_build)) %}
+  {% if needs_mark and not (is_marked and stagewrite_mark_build(relation, build_id, is_single_job_build, is_marked)) %}
     {# The rows are of an unknown build. It needs an id, or the next such build would leave the script ids unchanged. #}
     {% set build_id, is_single_job_build, definition = invocation_id, false, "" %}
     {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}

@@ -64,6 +64,7 @@
 {% materialization view, adapter="stagewrite" %}
   {% set relation = stagewrite_prepare_relation("view") %}
   {% set existing = load_cached_relation(relation) %}
+  {% set script = "CREATE OR REPLACE VIEW " ~ relation ~ " AS " ~ stagewrite_order_columns(sql) %}
   {% if existing is not none and existing.is_table %}
     {# A view cannot have a table's name, so it is tried under another one before the table is dropped. #}
     {% if adapter.reads_own_table(relation | string, sql) %}
@@ -72,9 +73,12 @@
     {% set trial = make_temp_relation(relation) %}
     {% do run_query("CREATE OR REPLACE VIEW " ~ trial ~ " AS " ~ sql) %}
     {% do adapter.drop_relation(trial) %}
-    {% do adapter.drop_relation(existing) %}
+    {% do write(script) %}
+    {% do adapter.cache_dropped(existing) %}
+    {% do store_result("main", response=adapter.replace_table(relation | string, script)) %}
+  {% else %}
+    {% call statement("main") %}{{ script }}{% endcall %}
   {% endif %}
-  {% call statement("main") %}CREATE OR REPLACE VIEW {{ relation }} AS {{ stagewrite_order_columns(sql) }}{% endcall %}
   {{ return(stagewrite_finish_relation(relation)) }}
 {% endmaterialization %}
 

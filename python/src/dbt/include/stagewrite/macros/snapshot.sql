@@ -12,10 +12,13 @@
     {% do check_time_data_types(query) %}
     {% do stagewrite_build_table(relation, query) %}
   {% else %}
-    {% do adapter.assert_valid_snapshot_target_given_strategy(relation, config.get("snapshot_table_column_names") or get_snapshot_table_column_names(), strategy) %}
+    {% set names = config.get("snapshot_table_column_names") or get_snapshot_table_column_names() %}
+    {% do adapter.assert_valid_snapshot_target_given_strategy(relation, names, strategy) %}
     {% set query = snapshot_staging_table(strategy, sql, relation) %}
     {% do check_time_data_types(query) %}
-    {% do adapter.check_column_types(relation | string, query) %}
+    {# The time of a hard delete makes dbt's own columns TIMESTAMP, also if updated_at is a DATE. #}
+    {% set time_columns = [names.dbt_updated_at, names.dbt_valid_from, names.dbt_valid_to] | join(", ") %}
+    {% do adapter.check_column_types(relation | string, "SELECT * EXCLUDE (" ~ time_columns ~ ") FROM (" ~ query ~ "\n)") %}
     {% set columns = [] %}
     {% for column in adapter.get_column_schema_from_query(query) if not modules.re.fullmatch("dbt_change_type|dbt_unique_key(_[0-9]+)?", column.name) %}
       {% do columns.append(column) %}

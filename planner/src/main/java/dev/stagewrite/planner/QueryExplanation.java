@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.RefreshReport;
 import dev.stagewrite.core.job.StageDefinition;
+import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.plan.InputReport;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.StageSummary;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A plan as {@code --dry-run} shows it.
  *
+ * @param table the table that the job writes; null from a coordinator before release 0.5.0
  * @param batchCount the batches that are known before the job runs
  * @param mapBatchCount those of them that feed an exchange
  * @param schema the output columns, with their Iceberg types
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param refresh null unless the request is incremental
  */
 public record QueryExplanation(
+    @Nullable Location table,
     int batchCount,
     int mapBatchCount,
     List<StageSummary> stages,
@@ -38,7 +41,7 @@ public record QueryExplanation(
     @Nullable RefreshReport refresh) {
 
   /** Describes a job that {@link QueryPlanner} has defined. */
-  public static QueryExplanation of(JobDefinition definition) {
+  public static QueryExplanation of(Location table, JobDefinition definition) {
     QueryPlan plan = QueryPlan.parsePlan(definition.producer());
     List<StageSummary> stages = new ArrayList<>();
     int firstBatchIndex = 0;
@@ -56,6 +59,7 @@ public record QueryExplanation(
     Map<String, Set<String>> columnsRead = new TreeMap<>();
     plan.inputs().forEach(input -> columnsRead.put(input.name(), plan.getColumnsRead(input)));
     return new QueryExplanation(
+        table,
         batchCount,
         mapBatchCount,
         stages,

@@ -111,7 +111,7 @@ public final class QueryPlanner {
   /** Plans a request and describes the plan. Writes nothing. */
   public QueryExplanation explainQuery(QueryRequest request) {
     return QueryExplanation.of(
-        defineJob(request, Table.at(environment, request.table()).findHead()));
+        request.table(), defineJob(request, Table.at(environment, request.table()).findHead()));
   }
 
   /** Starts to locate the request's inputs, so that this overlaps the reads that open its job. */

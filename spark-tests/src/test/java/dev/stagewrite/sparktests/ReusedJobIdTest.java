@@ -220,6 +220,16 @@ final class ReusedJobIdTest {
   }
 
   @Test
+  void acceptsOtherColumnsAfterAFailedShuffleStage() {
+    String query =
+        "SELECT CAST(concat(id, '.5') AS %s) AS amount, count(*) AS total FROM range(3) GROUP BY 1";
+    assertThatThrownBy(() -> appendRows(spark.sql(query.formatted("INT"))))
+        .hasStackTraceContaining("CAST_INVALID_INPUT");
+    appendRows(spark.sql(query.formatted("DECIMAL(9,2)")));
+    assertThat(readTable(spark, table).count()).isEqualTo(3);
+  }
+
+  @Test
   void refusesTheIdOfASqlJob() throws Exception {
     runCommand(table, "run", "--mode=append", "--job-id=nightly", "--sql=SELECT 0::BIGINT AS id");
     assertThatThrownBy(() -> appendUnlessCommitted(spark.range(1).toDF()))

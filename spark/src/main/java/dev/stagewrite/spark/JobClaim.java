@@ -21,13 +21,17 @@ final class JobClaim {
    */
   synchronized void claimJob(boolean readsTable) {
     if (planId == null && !request.options().isJobIdGenerated()) {
-      openJob(1, readsTable);
+      openPlan(1, readsTable, /* isClaim= */ true);
     }
   }
 
   /** Gives the job a new plan. Throws {@link JobEndedException} if it has ended. */
   synchronized JobOpener.OpenedJob openJob(int partitionCount, boolean readsTable) {
-    JobOpener.OpenedJob opened = request.openJob(partitionCount, readsTable, planId);
+    return openPlan(partitionCount, readsTable, /* isClaim= */ false);
+  }
+
+  private JobOpener.OpenedJob openPlan(int partitionCount, boolean readsTable, boolean isClaim) {
+    JobOpener.OpenedJob opened = request.openJob(partitionCount, readsTable, isClaim, planId);
     if (opened.job() == null) {
       throw new JobEndedException(request.options().jobId());
     }

@@ -1,5 +1,6 @@
 package dev.stagewrite.spark;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
@@ -8,6 +9,7 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.job.JobPlan;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.SchemaAssigner;
@@ -43,6 +45,8 @@ record JobRequest(
     long baseVersion) {
   /** The options of a job of release 0.3.0 also have a digest of its query. */
   private static final String QUERY_DIGEST_OPTION = "queryDigest";
+
+  private static final String CLAIM_PROPERTY = "isClaim";
 
   /** Chooses the base version. Must run on the thread that called {@code save}. */
   static JobRequest of(
@@ -156,14 +160,17 @@ record JobRequest(
   private boolean mayHaveEarlierOptions(JobState state) {
     return state.isExpired()
         || state.optionsHash().equals(StateReconciler.UNKNOWN)
-        || state.optionsHash().equals(JobOpener.hashOptions(addQueryDigest(state)));
+        || state.optionsHash().equals(JobOpener.hashOptions(getReplaceableOptions(state)));
   }
 
   /** Returns this write's options, with the query digest of the job's plan if that has one. */
-  private Map<String, String> addQueryDigest(JobState state) {
-    Map<String, String> planOptions = Job.load(table, options.jobId(), state).getPlan().options();
+  private Map<String, String> getReplaceableOptions(JobState state) {
+    JobPlan plan = Job.load(table, options.jobId(), state).getPlan();
+    if (plan.producer().path(CLAIM_PROPERTY).asBoolean()) {
+      return plan.options();
+    }
     Map<String, String> storedOptions = getStoredOptions();
-    storedOptions.computeIfAbsent(QUERY_DIGEST_OPTION, planOptions::get);
+    storedOptions.computeIfAbsent(QUERY_DIGEST_OPTION, plan.options()::get);
     return storedOptions;
   }
 
@@ -171,14 +178,16 @@ record JobRequest(
    * Opens the job with one batch for each Spark partition, or returns the outcome of an ended job.
    * An unfinished job gets a new plan, which fences its earlier driver.
    *
+   * @param isClaim whether the plan is never staged, so that a retry may have other options
    * @param ownPlanId the plan that this write has opened before, if any; no other is then replaced
    */
-  JobOpener.OpenedJob openJob(int partitionCount, boolean readsTable, @Nullable String ownPlanId) {
+  JobOpener.OpenedJob openJob(
+      int partitionCount, boolean readsTable, boolean isClaim, @Nullable String ownPlanId) {
     Map<String, String> previousOptions =
         new JobStateMachine(table, options.jobId())
             .findState()
             .filter(found -> !found.state().hasEnded())
-            .map(found -> addQueryDigest(found.state()))
+            .map(found -> getReplaceableOptions(found.state()))
             .orElseGet(this::getStoredOptions);
     return new JobOpener(table)
         .restartJob(
@@ -188,7 +197,7 @@ record JobRequest(
             head -> {
               // The opener has read the state on which its write is conditional.
               checkOwnPlan(ownPlanId);
-              return defineJob(head, partitionCount, readsTable);
+              return defineJob(head, partitionCount, readsTable, isClaim);
             });
   }
 
@@ -216,20 +225,21 @@ record JobRequest(
   }
 
   private JobDefinition defineJob(
-      Optional<TableHead> head, int partitionCount, boolean readsTable) {
+      Optional<TableHead> head, int partitionCount, boolean readsTable, boolean isClaim) {
     // The base version is a version of the table that existed when the query started.
     if (initialHead.isPresent()
         && head.filter(found -> found.metadata().uuid().equals(initialHead.get().metadata().uuid()))
             .isEmpty()) {
       throw table.describeReplacement();
     }
+    ObjectNode producer = Json.MAPPER.createObjectNode().put("type", "spark");
     return new JobDefinition(
             mode,
             assignDefinition(head),
             readsTable,
             /* isDeterministic= */ false,
             0,
-            Json.MAPPER.createObjectNode().put("type", "spark"),
+            isClaim ? producer.put(CLAIM_PROPERTY, true) : producer,
             Collections.nCopies(partitionCount, Map.of()),
             Map.of())
         .withProperties(options.tableProperties());

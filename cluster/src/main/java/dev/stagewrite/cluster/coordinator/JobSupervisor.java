@@ -12,6 +12,7 @@ import dev.stagewrite.core.storage.UserRights;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,8 @@ final class JobSupervisor implements StageTracker.Owner {
 
   /** A client polls four times a second. */
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration MAXIMUM_POLL_AGE = Duration.ofMillis(500);
 
   private final TermContext context;
   private final ManagedJob job;
@@ -207,7 +210,8 @@ final class JobSupervisor implements StageTracker.Owner {
                 context, job.getEntry(), current.job.getPlan().rights(), () -> !isUsing(current)),
             () -> !isUsing(current));
     if (job.getEntry().limits().requiresClient()) {
-      current.committer.setPrecondition(this::checkClient);
+      AtomicBoolean isRetry = new AtomicBoolean();
+      current.committer.setPrecondition(() -> checkClient(isRetry.getAndSet(true)));
     }
     Runnable commit =
         () -> {
@@ -234,8 +238,10 @@ final class JobSupervisor implements StageTracker.Owner {
     context.runAsync(() -> current.runStep(commit));
   }
 
-  private void checkClient() {
-    if (!job.awaitClientPoll(CLIENT_TIMEOUT)) {
+  /** A retry accepts a recent poll, because any concurrent commit during a wait would win again. */
+  private void checkClient(boolean isRetry) {
+    boolean hasRecentPoll = isRetry && job.getPollAge().compareTo(MAXIMUM_POLL_AGE) <= 0;
+    if (!hasRecentPoll && !job.awaitClientPoll(CLIENT_TIMEOUT)) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,
           "Job '%s' was not committed, because its client sent no request for %d s. Repeat the submission to commit it",

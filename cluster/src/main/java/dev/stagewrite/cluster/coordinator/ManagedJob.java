@@ -38,6 +38,7 @@ final class ManagedJob {
   private final AtomicInteger zombieWriteCount = new AtomicInteger();
 
   private volatile CountDownLatch clientPoll = new CountDownLatch(0);
+  private volatile long lastPollNanos;
   private volatile LifecycleState state;
   private volatile JobEntry entry;
 
@@ -249,7 +250,13 @@ final class ManagedJob {
   }
 
   void recordClientPoll() {
+    lastPollNanos = context.tasks().getNanos();
     clientPoll.countDown();
+  }
+
+  /** Returns the time since the last poll. Call it only after a poll has been awaited. */
+  Duration getPollAge() {
+    return Duration.ofNanos(context.tasks().getNanos() - lastPollNanos);
   }
 
   /** Returns whether a client of a submission starts a poll within {@code timeout}. */
