@@ -47,6 +47,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [backup-cannot-restore-elsewhere](backup-cannot-restore-elsewhere.md) | Another tool's backup could not be restored at a new location |
 | [base-identified-by-number](base-identified-by-number.md) | A job took another snapshot or table for its base |
 | [batch-kills-workers](batch-kills-workers.md) | A batch that killed its worker was redelivered without limit |
+| [bucket-root-warehouse-hides-tables](bucket-root-warehouse-hides-tables.md) | An upgrade hid the tables of the warehouse `s3://bucket/` |
 | [bucket-root-with-slash](bucket-root-with-slash.md) | A bucket with a trailing slash was another location than the bucket |
 | [byte-stream-split](byte-stream-split.md) | A fixed-length column in BYTE_STREAM_SPLIT failed a batch |
 | [byte-stream-split-refuses-readable-columns](byte-stream-split-refuses-readable-columns.md) | Readable columns were refused for BYTE_STREAM_SPLIT |
@@ -62,6 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [check-without-rows](check-without-rows.md) | A check saw an empty `t` |
 | [cleanup-after-drop](cleanup-after-drop.md) | A cleanup that outlasted a drop deleted the files of a new job |
 | [cleanup-of-republished-job](cleanup-of-republished-job.md) | A job's cleanup deleted live files if its id had been published twice |
+| [client-fixes-caused-regressions](client-fixes-caused-regressions.md) | Fixes of dbt, Airflow and Spark caused regressions |
 | [client-repeats-requests-to-busy-store](client-repeats-requests-to-busy-store.md) | The client repeated its requests to a store that was only busy |
 | [cluster-directory-copy](cluster-directory-copy.md) | A copied cluster directory ran on the original's data |
 | [cluster-trailing-slash](cluster-trailing-slash.md) | A cluster read the object `events` for the input `events/` |
@@ -187,6 +189,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [expiry-uses-outdated-retention](expiry-uses-outdated-retention.md) | Automatic expiry ignored a new retention |
 | [explicit-partition-values](explicit-partition-values.md) | `FileMetrics.ofParquet` accepted a partition that the footer disproved |
 | [exported-sort-key-is-another-column](exported-sort-key-is-another-column.md) | An exported sort key was another column of the same name |
+| [failback-resizes-puffin-file](failback-resizes-puffin-file.md) | A copy onto an intact table changed the size of a live Puffin file |
 | [failed-worker-avoided-beside-hanging-worker](failed-worker-avoided-beside-hanging-worker.md) | One failed attempt kept a hung batch from the only healthy worker |
 | [failing-batch-beside-hung-fetch](failing-batch-beside-hung-fetch.md) | A batch that failed on every working worker never stopped its job |
 | [failure-without-message](failure-without-message.md) | A failure without a message could not be decoded |
@@ -357,6 +360,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [rerun-after-renamed-column](rerun-after-renamed-column.md) | A rerun reported a mismatch after another engine renamed a column |
 | [respelled-manifest-paths](respelled-manifest-paths.md) | A commit respelled another engine's manifest paths |
 | [restart-ignored](restart-ignored.md) | `--restart` was ignored during planning or a check |
+| [restart-removes-catalog-partitioning](restart-removes-catalog-partitioning.md) | A restart removed the partitioning of another engine's empty table |
 | [restarts-with-progress](restarts-with-progress.md) | Ten restarts of stages stopped a job that made progress |
 | [restore-reads-origin](restore-reads-origin.md) | The repair of a moved backup of 0.1.0 needed the original store |
 | [restored-intent](restored-intent.md) | A restored intent published a version without its files |
@@ -365,6 +369,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [resumed-job-with-old-view](resumed-job-with-old-view.md) | A resumed job published the rows of a replaced view |
 | [retained-log-fills-returning-node](retained-log-fills-returning-node.md) | The log that was kept for a full node filled its disk |
 | [retest-of-later-fixes](../retest-of-later-fixes.md) | Tests of the later fixes |
+| [retyped-column-changes-other-uses](retyped-column-changes-other-uses.md) | A column that was read as text changed its other uses |
 | [retyped-column-name-mapping](retyped-column-name-mapping.md) | A retyped column read NULL in the imported files of earlier versions |
 | [reverted-schema-change](reverted-schema-change.md) | A commit reverted another engine's schema change |
 | [rewrite-accepts-extreme-value](rewrite-accepts-extreme-value.md) | A rewrite accepted a damaged value far outside its bounds |
@@ -373,6 +378,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [rewrite-foreign-damage](rewrite-foreign-damage.md) | A rewrite copied the damage of another engine's file |
 | [rewrite-nested-damage](rewrite-nested-damage.md) | A rewrite checked few columns of another engine's file, and slowly |
 | [rewrite-sort-order](rewrite-sort-order.md) | Rewritten files ignored a nested or new sort order |
+| [rollback-admits-invalid-json](rollback-admits-invalid-json.md) | A staged job committed text into a column that had become JSON |
 | [rollback-keeps-properties](rollback-keeps-properties.md) | Rollback did not undo ALTER TABLE SET |
 | [rollback-keeps-wrong-layout](rollback-keeps-wrong-layout.md) | rollback restored neither the sort order nor the names of partition fields |
 | [rollback-target-expired](rollback-target-expired.md) | A rolled-back job read as committed once the rollback's target had expired |
@@ -383,6 +389,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [running-interval-extreme](running-interval-extreme.md) | A running min or max of intervals was wrong in a divided window |
 | [scratch-lock-race](scratch-lock-race.md) | A process deleted the scratch directory of another that was alive |
 | [script-record-disagrees-with-table](script-record-disagrees-with-table.md) | A repeated script trusted its record, or could never finish |
+| [script-record-names-locations](script-record-names-locations.md) | A script's record named locations, and forgot dropped tables |
 | [second-accept-leaves-job-aborted](second-accept-leaves-job-aborted.md) | Accepting a later pointer again left an expired, published job aborted |
 | [selective-filter-reorders-rows](selective-filter-reorders-rows.md) | A selective filter changed the order that an aggregate saw |
 | [self-read-after-base](self-read-after-base.md) | A job read a later version than its base |
@@ -459,6 +466,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [stale-replica-health](stale-replica-health.md) | A stale replica reported ready |
 | [stalled-disk-exhausts-buffers](stalled-disk-exhausts-buffers.md) | A stalled disk exhausted its node's buffers |
 | [stalled-uploads-hold-permits](stalled-uploads-hold-permits.md) | Stalled senders blocked every large upload for 5 minutes |
+| [star-chain-plans-slowly](star-chain-plans-slowly.md) | A chain of `SELECT *` CTEs was planned slowly |
 | [starting-engine-outlives-worker](starting-engine-outlives-worker.md) | A starting engine process briefly outlives its killed worker |
 | [startup-cache-deleted](startup-cache-deleted.md) | A command deleted the startup cache of running nodes |
 | [states-expired-by-earlier-release](states-expired-by-earlier-release.md) | An id that an earlier release had expired depended on one object |
@@ -467,6 +475,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [stopped-job-blocks-maintenance](stopped-job-blocks-maintenance.md) | A stopped job of another table blocked all automatic maintenance |
 | [store-close-hangs](store-close-hangs.md) | Closing an embedded store node hung |
 | [store-errors-erase-replicas](store-errors-erase-replicas.md) | Errors made the store erase intact replicas |
+| [store-fixes-caused-regressions](store-fixes-caused-regressions.md) | The fixes for overload and temporary errors caused seven regressions |
 | [store-id-split-by-retry](store-id-split-by-retry.md) | One write error gave a new store two ids |
 | [store-open-limits](../store-open-limits.md) | Why the store's remaining known issues are open |
 | [store-start-deletes-log](store-start-deletes-log.md) | One failed system call at a start erased a log or bodies |
