@@ -18,3 +18,7 @@ a refusal of some statements that 0.4.0 ran. A choice keeps the origins of all b
 
 Two checks of that change were slow too. Plain numeric text now skips the comparison of its digits, and `JsonNumberGuard` guards a chain of
 lookups once, as one path (`JsonNumberGuardTest`).
+
+**One part was undone.** A number that was cast to text or concatenated, and then assigned, was also read as text. A further independent tester (a model) showed three new wrong results from that:
+`CREATE TABLE AS` and `MERGE` computed different keys from one expression, a label split the groups of its column, and a label changed another column's hash.
+Those are worse than a respelled code under an explicit cast, which stays open as `selected_cast_respells_code`. `AssignmentTest.textOfANumberIsTheSameInEveryStatementAndKeepsItsGroups` replaces the test of that part.

@@ -259,8 +259,7 @@ class AssignmentTest extends StatementTestBase {
         "INSERT INTO ns.t SELECT p.kg, p::JSON FROM feed",
         "INSERT INTO ns.t (v) SELECT billed FROM feed WHERE billed <> quoted",
         "INSERT INTO ns.t (v) SELECT billed FROM feed ORDER BY billed",
-        "INSERT INTO ns.t (v) SELECT billed::VARCHAR FROM feed WHERE billed > 1",
-        "SELECT billed FROM feed JOIN ns.t ON v = billed::VARCHAR"
+        "INSERT INTO ns.t SELECT billed, to_json('kg ' || billed) FROM feed"
       })
   void refusesNewTypeThatWouldChangeAnotherUse(String sql) throws IOException {
     writeFeed(
@@ -299,16 +298,16 @@ class AssignmentTest extends StatementTestBase {
   }
 
   @Test
-  void castToTextGetsCharactersOfFile() throws IOException {
-    writeFeed("csv", "id,code\n1,8471.3\n2,8471.30\n");
+  void textOfANumberIsTheSameInEveryStatementAndKeepsItsGroups() throws IOException {
+    writeFeed("csv", "id,rate\n1,7.5\n2,7.50\n");
 
     assertThat(
             run(
                 """
-                CREATE TABLE ns.t (code VARCHAR, label VARCHAR);
-                INSERT INTO ns.t SELECT code::VARCHAR, 'HS ' || code FROM feed;
-                SELECT id, label FROM feed JOIN ns.t ON t.code = feed.code::VARCHAR ORDER BY id"""))
-        .isEqualTo("[[1, HS 8471.3], [2, HS 8471.30]]");
+                CREATE TABLE ns.t AS SELECT 'VAT ' || rate AS label, count(*) AS n FROM feed GROUP BY rate;
+                INSERT INTO ns.t SELECT 'VAT ' || rate, count(*) FROM feed GROUP BY rate;
+                FROM ns.t"""))
+        .isEqualTo("[[VAT 7.50, 2], [VAT 7.50, 2]]");
   }
 
   @Test

@@ -9,8 +9,7 @@ import java.util.stream.Stream;
 /**
  * One source of an expression's values.
  *
- * @param path for a stored or printed value, its input's name, and the folded names of its column
- *     and fields
+ * @param path for a stored value, its input's name, and the folded names of its column and fields
  * @param position the folded names of the fields of the expression's value in which it lies
  * @param isText whether it was text before any implicit cast
  */
@@ -21,9 +20,6 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
   enum Kind {
     /** A column of an input, or a part of one. */
     STORED,
-
-    /** A stored value that was converted to text, alone or in a concatenation. */
-    PRINTED,
     LITERAL,
     COMPUTED
   }

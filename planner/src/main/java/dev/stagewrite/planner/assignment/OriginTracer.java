@@ -265,9 +265,6 @@ final class OriginTracer {
     if (node.isCast() && isImplicitCast(node)) {
       return operands.get(0);
     }
-    if (node.type().isText() && (node.isCast() || node.isCall("\\|\\||concat(_ws)?"))) {
-      return tracePrinting(node, operands);
-    }
     if (node.isCall("json_extract")
         && SUBSCRIPT_PATTERN.matcher(node.getOperand(1).getConstantText()).lookingAt()) {
       subscriptedOrigins.addAll(operands.get(0));
@@ -320,18 +317,6 @@ final class OriginTracer {
       operands.forEach(operandOrigins::addAll);
     }
     return describeComputed(node);
-  }
-
-  private Set<Origin> tracePrinting(BoundExpression node, List<Set<Origin>> operands) {
-    Set<Origin> origins = new HashSet<>(describeComputed(node));
-    for (Set<Origin> operand : operands) {
-      textOperandOrigins.addAll(operand);
-      operand.stream()
-          .filter(origin -> origin.isStored() || origin.kind() == Origin.Kind.PRINTED)
-          .map(origin -> new Origin(Origin.Kind.PRINTED, origin.path(), List.of(), true))
-          .forEach(origins::add);
-    }
-    return origins;
   }
 
   /** An implicit cast has the location of its operand, which may be an explicit cast. */

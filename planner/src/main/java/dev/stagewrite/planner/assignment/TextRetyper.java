@@ -143,7 +143,6 @@ public final class TextRetyper {
     for (Origin origin : tracer.getDocumentOrigins()) {
       addPaths(Set.of(origin), origin.position().isEmpty() ? documentPaths : typedPaths);
     }
-    Set<Origin> printedOrigins = new HashSet<>();
     for (int index = 0; index < tracer.getResultCount(); index++) {
       for (Origin origin : tracer.getResultOrigins(index)) {
         Optional<SqlType> target =
@@ -160,8 +159,6 @@ public final class TextRetyper {
           SqlType type = target.get();
           findInferredType(origin.path())
               .ifPresent(inferred -> addAssignment(origin.path(), inferred, type));
-        } else if (target.get().getKind() == Kind.VARCHAR) {
-          printedOrigins.add(origin);
         }
       }
     }
@@ -177,11 +174,7 @@ public final class TextRetyper {
     for (Set<Origin> origins : tracer.getEquatedOrigins()) {
       addPaths(origins, nonJsonPaths);
       addEquality(origins, joinedPaths);
-      if (origins.stream().anyMatch(origin -> origin.isStored() && origin.isText())) {
-        printedOrigins.addAll(origins);
-      }
     }
-    printedOrigins.forEach(this::addPrinting);
     // The inferred type gives the same text, and keeps the meaning of the other uses.
     newTypes
         .keySet()
@@ -237,18 +230,6 @@ public final class TextRetyper {
       if (!paths.stream().allMatch(path -> hasTrait(path, Trait.CANONICAL_TEXT))
           || paths.stream().map(this::findInferredType).distinct().count() > 1) {
         typedPaths.addAll(paths);
-      }
-    }
-  }
-
-  /** A number that is cast to text may be a code. The cast of a date asks for its ISO form. */
-  private void addPrinting(Origin origin) {
-    List<String> path = origin.path();
-    if (origin.kind() == Origin.Kind.PRINTED
-        && findInferredType(path).filter(TextRetyper::isNumber).isPresent()) {
-      setNewType(path, SqlType.VARCHAR);
-      if (overlapsAny(path, resultPaths) && !textKeyPaths.contains(path)) {
-        typedPaths.add(path);
       }
     }
   }
