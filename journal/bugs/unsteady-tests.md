@@ -10,3 +10,5 @@ An independent tester (a model) found these causes. Two more have their own entr
 Aligned blocks of ports with one sentinel were considered. They leave only 171 ranges, so a cluster that is stopped as a whole would lose its ports more often.
 
 `bin/test` now also runs `bin/test-airflow`, which holds the only tests of several earlier bugs.
+
+`test_clear_after_edits_and_recreated_run` in that suite failed once, and every later test then timed out. A task's process exited 5.9 s after its run was marked successful, and the test cleared the run while the scheduler recorded that exit. SQLite has no row locks, so Airflow 3.1.8's scheduler ended with `StaleDataError`. `await_tasks` now also waits until the scheduler has committed each exit. Restarting the scheduler was considered: it would hide other crashes. The cause was read from the scheduler's log and was not reproduced on demand.

@@ -146,6 +146,29 @@ class Airflow:
         assert response.status < 300, response.data
         return response.json() if response.data else None
 
+    def get_scheduler_heartbeat(self):
+        health = self.call_api("GET", "monitor/health")
+        return health["scheduler"]["latest_scheduler_heartbeat"]
+
+    def await_executor_events(self, tasks):
+        """Wait until the scheduler has committed the exit of each task that ran.
+
+        SQLite has no row locks, so the scheduler exits with StaleDataError if a
+        request clears or deletes a task while it records that task's exit.
+        """
+        keys = [
+            "task instance TaskInstanceKey(dag_id={dag_id!r}, task_id={task_id!r}, "
+            "run_id={dag_run_id!r}, try_number={try_number}, "
+            "map_index={map_index})".format(**task)
+            for task in tasks
+            if task["state"] in ("success", "failed")
+        ]
+        log_file = self.home_directory / "scheduler.log"
+        wait_until(lambda: all(key in log_file.read_text() for key in keys))
+        # The scheduler's loop commits the events before its next heartbeat.
+        heartbeat = self.get_scheduler_heartbeat()
+        wait_until(lambda: self.get_scheduler_heartbeat() != heartbeat)
+
 
 class DagRun:
     """A manual run for the day `run_id`."""
@@ -175,6 +198,7 @@ class DagRun:
             )
         )
         response = self.airflow.call_api("GET", f"{self.path}/taskInstances")
+        self.airflow.await_executor_events(response["task_instances"])
         return {
             task["task_id"]: (task["state"], task["try_number"])
             for task in response["task_instances"]
@@ -243,6 +267,7 @@ def airflow(cluster, tmp_path_factory):
         "AIRFLOW__CORE__MIN_SERIALIZED_DAG_UPDATE_INTERVAL": "0",
         "AIRFLOW__CORE__PARALLELISM": "2",
         "AIRFLOW__CORE__SIMPLE_AUTH_MANAGER_ALL_ADMINS": "true",
+        "AIRFLOW__SCHEDULER__SCHEDULER_HEARTBEAT_SEC": "1",
         "AIRFLOW__SCHEDULER__USE_JOB_SCHEDULE": "false",
     }
     for command in ("db migrate", "dags reserialize", "variables set warehouse unset"):
