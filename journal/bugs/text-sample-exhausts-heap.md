@@ -13,3 +13,5 @@ finished file are kept. A plain decimal is kept only if one of its lengths is ne
 An input of long rows is now sampled on one core.
 
 **Test.** `SampleMemoryTest`, and `TextFidelityTest.mapOfMapsStaysJson`.
+
+**Still open.** On 32 cores, the six rows of 28 MB are planned within 2 GB, but the batches that read them exhaust the heap (4 of 4 runs). The job passes with 8 GB (one run).
