@@ -14,7 +14,7 @@ import java.util.UUID;
  * This process must have network and mount namespaces of its own, whose end removes all of that.
  */
 public final class ThrottledMachines {
-  private static final String SUBNET = "10.77.0.";
+  private static final String SUBNET = "192.168.0.";
   private static final int FIRST_HOST_NUMBER = 10;
   private final List<String> variables =
       new ArrayList<>(
