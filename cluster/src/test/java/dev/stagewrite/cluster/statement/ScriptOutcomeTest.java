@@ -193,8 +193,7 @@ class ScriptOutcomeTest extends StatementTestBase {
 
   @Test
   void inputOfADroppedTableIsCompared() throws IOException {
-    Path feed = Files.createDirectory(directory.resolve("staged-feed"));
-    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,5\n");
+    Path feed = createFeed("staged-feed");
     SqlRequest script =
         createScript(
             "staged",
@@ -252,8 +251,7 @@ class ScriptOutcomeTest extends StatementTestBase {
 
   @Test
   void replacedInputFileRefusesOnlyAFinishedScript() throws IOException {
-    Path feed = Files.createDirectory(directory.resolve("replaced-feed"));
-    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,5\n");
+    Path feed = createFeed("replaced-feed");
     SqlRequest script =
         createScript(
             "feed",
@@ -271,8 +269,7 @@ class ScriptOutcomeTest extends StatementTestBase {
 
   @Test
   void addedInputFileGivesAWarning() throws IOException {
-    Path feed = Files.createDirectory(directory.resolve("growing-feed"));
-    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,5\n");
+    Path feed = createFeed("growing-feed");
     SqlRequest script =
         createScript("growing", "CREATE TABLE growing.t AS SELECT id, quantity FROM source", feed);
     runScript(script);
@@ -439,6 +436,12 @@ class ScriptOutcomeTest extends StatementTestBase {
               () -> failing.getStatements().runScript(SqlSubmission.of(script), state -> {}))
           .hasMessage("injected");
     }
+  }
+
+  private Path createFeed(String name) throws IOException {
+    Path feed = Files.createDirectory(directory.resolve(name));
+    Files.writeString(feed.resolve("a.csv"), "id,quantity\n1,5\n");
+    return feed;
   }
 
   private static SqlRequest createScript(String jobId, String sql, Path source) {
