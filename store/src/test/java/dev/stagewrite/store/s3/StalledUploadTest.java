@@ -85,6 +85,13 @@ class StalledUploadTest extends ServerFixture {
   }
 
   @Test
+  void reportsUnavailableBackendDuringAppend() {
+    backend.appendResult = () -> Future.failedFuture(Failures.createUnavailable("no majority"));
+
+    assertError(503, "ServiceUnavailable", () -> putText("key", TEXT));
+  }
+
+  @Test
   void abortsStalledSmallWriteAtLimit() throws Exception {
     Semaphore permits =
         FieldSupport.EXTRACTION.fieldValue("limits.smallRequests.permits", Semaphore.class, server);
