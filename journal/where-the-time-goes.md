@@ -42,3 +42,13 @@ No worker waited for its disk. A dashboard's table load took 11 ms at the median
   One store node sent 2 MB and another 5.1 GB. The scale also gave the write only 240 batches. Some store disks were full in the later stages of both merged runs, which may have slowed them.
 
 One store node held 2,200 descriptors at its peak.
+
+## Questions for separate machines
+
+On one machine, the network costs almost nothing, and processes borrow each other's cores. Each question has the smallest cluster that answers it.
+
+| Question | Machines |
+|---|---|
+| What do a worker's cores compute in the busy stages, and how much of that is the network? Did the store's load limits slow the job down? | 16 workers and 9 store nodes of 2 cores, on 38 GB: the ratios above |
+| Do the changes to uploads, merges and scans meet their targets, beside 883dc210 on the same machines? | Those of the table above |
+| Does [1 TB on 600 workers](terabyte-run.md) finish, with the oracle's checksum? | 600 workers, and enough store nodes for three copies |
