@@ -50,5 +50,6 @@ On one machine, the network costs almost nothing, and processes borrow each othe
 | Question | Machines |
 |---|---|
 | What do a worker's cores compute in the busy stages, and how much of that is the network? Did the store's load limits slow the job down? | 16 workers and 9 store nodes of 2 cores, on 38 GB: the ratios above |
+| Is a dashboard's slow table load spent in the store, or in the network's queues? Do three one-core workers on a machine work, as the run of 1 TB needs? | 24 workers and 10 store nodes of one core, on 42 GB: the ratios of that run |
 | Do the changes to uploads, merges and scans meet their targets, beside 883dc210 on the same machines? | Those of the table above |
 | Does [1 TB on 600 workers](terabyte-run.md) finish, with the oracle's checksum? | 600 workers, and enough store nodes for three copies |
