@@ -28,6 +28,9 @@ public final class BlockWriter implements AutoCloseable {
   /** A mean at which a partition rarely needs a second block in a run. */
   private static final int PARTITION_ROW_COUNT = 1800;
 
+  /** A run has an offset and a row count for each partition, even for an empty one. */
+  private static final int RUN_ROWS_PER_PARTITION = 64;
+
   /** Long values are appended and encoded in parts of about this size. */
   private static final long SLICE_BYTES = 4 << 20;
 
@@ -210,9 +213,16 @@ public final class BlockWriter implements AutoCloseable {
     if (bufferedBytes >= bufferLimitBytes
         || (bufferedBytes >= CACHED_RUN_BYTES
             && bufferedCount >= MINIMUM_PARTITION_ROW_COUNT * partitionCount)
-        || bufferedCount >= Math.max(MINIMUM_RUN_ROW_COUNT, PARTITION_ROW_COUNT * partitionCount)) {
+        || bufferedCount >= chooseRunRowCount()) {
       flushRun();
     }
+  }
+
+  /** Few distinct keys, such as the days of a table's partitions, leave most partitions empty. */
+  private int chooseRunRowCount() {
+    return Math.max(
+        Math.max(MINIMUM_RUN_ROW_COUNT, RUN_ROWS_PER_PARTITION * partitionCount),
+        PARTITION_ROW_COUNT * order.getOccupiedCount());
   }
 
   /**

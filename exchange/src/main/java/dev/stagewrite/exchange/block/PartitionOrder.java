@@ -14,9 +14,17 @@ final class PartitionOrder {
   private int rangeCount;
   private int rowCount;
   private int[] sortedRows = new int[0];
+  private int[] rowCounts;
+  private int occupiedCount;
 
   PartitionOrder(int partitionCount) {
     this.partitionCount = partitionCount;
+    rowCounts = new int[partitionCount];
+  }
+
+  /** Returns the number of partitions that have a row. */
+  int getOccupiedCount() {
+    return occupiedCount;
   }
 
   void addRange(int partition, int length) {
@@ -27,30 +35,38 @@ final class PartitionOrder {
     partitions[rangeCount] = partition;
     rangeLengths[rangeCount++] = length;
     rowCount += length;
+    occupiedCount += rowCounts[partition] == 0 ? 1 : 0;
+    rowCounts[partition] += length;
   }
 
   /**
-   * Adds rows whose partitions are at the first {@code count} of {@code indexes} in {@code source}.
+   * Adds rows whose partitions are the first {@code count} of {@code source}, in the order of
+   * {@code indexes}.
    */
   void addRows(int[] source, int[] indexes, int count) {
     partitions = ColumnBuffer.ensureCapacity(partitions, rowCount + count);
     int[] target = partitions;
     int start = rowCount;
+    int[] counts = rowCounts;
+    int newCount = 0;
     for (int position = 0; position < count; position++) {
       target[start + position] = source[indexes[position]];
     }
+    for (int index = 0; index < count; index++) {
+      newCount += (counts[source[index]]++ - 1) >>> (Integer.SIZE - 1);
+    }
+    occupiedCount += newCount;
     rowCount += count;
   }
 
   /** Fills {@link #getSortedRows}, removes all rows, and returns each partition's row count. */
   int[] sortRows() {
-    int[] rowCounts = new int[partitionCount];
-    for (int index = 0; index < (rangeCount > 0 ? rangeCount : rowCount); index++) {
-      rowCounts[partitions[index]] += rangeCount > 0 ? rangeLengths[index] : 1;
-    }
+    int[] counts = rowCounts;
+    rowCounts = new int[partitionCount];
+    occupiedCount = 0;
     int[] positions = new int[partitionCount];
     for (int partition = 1; partition < partitionCount; partition++) {
-      positions[partition] = positions[partition - 1] + rowCounts[partition - 1];
+      positions[partition] = positions[partition - 1] + counts[partition - 1];
     }
     sortedRows = ColumnBuffer.ensureCapacity(sortedRows, rowCount);
     int[] target = sortedRows;
@@ -68,7 +84,7 @@ final class PartitionOrder {
     }
     rangeCount = 0;
     rowCount = 0;
-    return rowCounts;
+    return counts;
   }
 
   int[] getSortedRows() {
