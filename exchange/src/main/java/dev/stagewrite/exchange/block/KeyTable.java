@@ -16,6 +16,13 @@ final class KeyTable {
 
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
+  private static final int STEP_KEY_COUNT = 1024;
+
+  /** The indexes of the keys of a step whose row is still unknown, and the keys at their rows. */
+  private final int[] pendingIndexes = new int[STEP_KEY_COUNT];
+
+  private final long[] pendingKeys = new long[STEP_KEY_COUNT];
+
   /** The first row of the first key of each slot. */
   private int[] slots = new int[0];
 
@@ -88,13 +95,47 @@ final class KeyTable {
 
   /** Stores the first row that has each of {@code otherKeys}, or {@link #NO_ROW}. */
   void findRows(long[] otherKeys, int count, long @Nullable [] nullBits, int[] firstRows) {
-    // A loop without branches lets the processor overlap the cache misses.
+    // Loops without branches let the processor overlap the cache misses.
     for (int index = 0; index < count; index++) {
       firstRows[index] = slots[selectSlot(otherKeys[index])];
     }
-    for (int index = 0; index < count; index++) {
-      firstRows[index] =
-          DecodedRows.isSet(nullBits, index) ? NO_ROW : findRow(firstRows[index], otherKeys[index]);
+    for (int start = 0; start < count; start += STEP_KEY_COUNT) {
+      followChains(otherKeys, start, Math.min(count, start + STEP_KEY_COUNT), firstRows);
+    }
+    for (int index = 0; nullBits != null && index < count; index++) {
+      firstRows[index] = DecodedRows.isSet(nullBits, index) ? NO_ROW : firstRows[index];
+    }
+  }
+
+  /** Advances all {@code rows} from {@code start} to before {@code end}, one link at a time. */
+  private void followChains(long[] otherKeys, int start, int end, int[] rows) {
+    int[] pending = pendingIndexes;
+    long[] rowKeys = pendingKeys;
+    int pendingCount = 0;
+    for (int index = start; index < end; index++) {
+      pending[pendingCount] = index;
+      pendingCount += ~rows[index] >>> (Integer.SIZE - 1);
+    }
+    while (pendingCount > 0) {
+      for (int position = 0; position < pendingCount; position++) {
+        rowKeys[position] = keys[rows[pending[position]]];
+      }
+      int unequalCount = 0;
+      for (int position = 0; position < pendingCount; position++) {
+        int index = pending[position];
+        long difference = rowKeys[position] ^ otherKeys[index];
+        pending[unequalCount] = index;
+        unequalCount += (int) ((difference | -difference) >>> (Long.SIZE - 1));
+      }
+      for (int position = 0; position < unequalCount; position++) {
+        rows[pending[position]] = nextKeys[rows[pending[position]]];
+      }
+      pendingCount = 0;
+      for (int position = 0; position < unequalCount; position++) {
+        int index = pending[position];
+        pending[pendingCount] = index;
+        pendingCount += ~rows[index] >>> (Integer.SIZE - 1);
+      }
     }
   }
 
