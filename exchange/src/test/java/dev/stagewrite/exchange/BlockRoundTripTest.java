@@ -85,6 +85,9 @@ class BlockRoundTripTest {
       strings = {
         "(hash(i) >> (i // 2048 * 7 % 64)::UBIGINT)",
         "9223372036854775807 - i * i",
+        "if(i < 4500, -7, i)",
+        "if(i < 4500, 1::BIGINT << 40, i)",
+        "if(i < 4500, 7, i << 40)",
         "(i - 3000)::HUGEINT * 18446744073709551617",
         "['-nan', 'nan', '-0.0', '0.0', 'inf'][i % 5 + 1]::DOUBLE",
         "to_months((i % 30 - 15)::INT) + to_microseconds(-i)",

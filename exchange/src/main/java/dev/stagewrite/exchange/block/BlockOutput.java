@@ -104,6 +104,14 @@ public final class BlockOutput {
     }
   }
 
+  /** Appends what {@link #writeNumbers} would for {@code count} copies of {@code value}. */
+  void writeConstant(long value, int count) {
+    if (count > 0) {
+      reserveBytes(0)[size++] = 0;
+      writeSignedVarint(value);
+    }
+  }
+
   /** One unaligned read of 8 bytes must hold a whole value, so widths above 56 are rounded up. */
   private static int computeBitWidth(long range) {
     int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(range);

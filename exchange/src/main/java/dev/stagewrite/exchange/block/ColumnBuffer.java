@@ -245,6 +245,9 @@ abstract class ColumnBuffer {
     clearValues();
   }
 
+  /** Allocates the arrays for {@code rowCount} decoded rows, so that they need not grow. */
+  void reserveDecodedRows(int rowCount) {}
+
   /** Returns the heap memory that the appended rows use. */
   abstract long getSizeBytes();
 

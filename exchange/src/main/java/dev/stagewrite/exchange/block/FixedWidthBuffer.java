@@ -95,9 +95,13 @@ final class FixedWidthBuffer extends ColumnBuffer {
   void encodeValues(int[] rows, int start, int rowCount, BlockOutput output, CodecContext context) {
     long[] numbers = context.reserveNumbers(rowCount);
     for (NumberSequence sequence : appendedWords) {
-      sequence.gatherValues(rows, start, rowCount, numbers);
-      output.writeNumbers(numbers, rowCount);
+      sequence.encodeValues(rows, start, rowCount, numbers, output);
     }
+  }
+
+  @Override
+  void reserveDecodedRows(int rowCount) {
+    Arrays.setAll(words, word -> ensureCapacity(words[word], rowCount));
   }
 
   @Override

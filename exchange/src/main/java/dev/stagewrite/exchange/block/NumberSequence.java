@@ -1,18 +1,37 @@
 package dev.stagewrite.exchange.block;
 
-/** Buffered numbers, which take 4 bytes each while all fit, so that more stay in the CPU cache. */
+import java.util.Arrays;
+
+/**
+ * Buffered numbers, which take no memory while all are equal, and 4 bytes each while all fit, so
+ * that more stay in the CPU cache.
+ */
 final class NumberSequence {
   private int[] narrowValues = new int[0];
   private long[] wideValues = new long[0];
   private boolean isWide;
   private int count;
 
+  /** Set while the arrays are unused, because every number is {@link #constant}. */
+  private boolean isConstant = true;
+
+  private long constant;
+
+  /** Counts equal numbers too, because the next append may store them. */
   long getSizeBytes() {
     return (long) (isWide ? Long.BYTES : Integer.BYTES) * count;
   }
 
   /** Appends the first {@code valueCount} of {@code values}. */
   void appendValues(long[] values, int valueCount) {
+    if (isConstant && valueCount > 0) {
+      constant = count == 0 ? values[0] : constant;
+      if (equalsConstant(values, valueCount)) {
+        count += valueCount;
+        return;
+      }
+      storeConstants();
+    }
     if (!isWide && !appendNarrowValues(values, valueCount)) {
       wideValues = new long[narrowValues.length];
       for (int index = 0; index < count; index++) {
@@ -26,6 +45,28 @@ final class NumberSequence {
       System.arraycopy(values, 0, wideValues, count, valueCount);
     }
     count += valueCount;
+  }
+
+  private boolean equalsConstant(long[] values, int valueCount) {
+    long differentBits = 0;
+    long expected = constant;
+    for (int index = 0; index < valueCount; index++) {
+      differentBits |= values[index] ^ expected;
+    }
+    return differentBits == 0;
+  }
+
+  private void storeConstants() {
+    isConstant = false;
+    isWide |= constant != (int) constant;
+    if (isWide) {
+      narrowValues = new int[0];
+      wideValues = ColumnBuffer.ensureCapacity(wideValues, count);
+      Arrays.fill(wideValues, 0, count, constant);
+    } else {
+      narrowValues = ColumnBuffer.ensureCapacity(narrowValues, count);
+      Arrays.fill(narrowValues, 0, count, (int) constant);
+    }
   }
 
   /** Returns whether all values fit. */
@@ -42,8 +83,20 @@ final class NumberSequence {
     return lostBits == 0;
   }
 
-  /** Stores in {@code target} the values at {@code rowCount} of {@code rows} from {@code start}. */
-  void gatherValues(int[] rows, int start, int rowCount, long[] target) {
+  /**
+   * Writes the values at {@code rowCount} of {@code rows} from {@code start}, and overwrites {@code
+   * scratch}.
+   */
+  void encodeValues(int[] rows, int start, int rowCount, long[] scratch, BlockOutput output) {
+    if (isConstant) {
+      output.writeConstant(constant, rowCount);
+    } else {
+      gatherValues(rows, start, rowCount, scratch);
+      output.writeNumbers(scratch, rowCount);
+    }
+  }
+
+  private void gatherValues(int[] rows, int start, int rowCount, long[] target) {
     if (isWide) {
       long[] source = wideValues;
       for (int index = 0; index < rowCount; index++) {
@@ -59,5 +112,6 @@ final class NumberSequence {
 
   void clear() {
     count = 0;
+    isConstant = true;
   }
 }

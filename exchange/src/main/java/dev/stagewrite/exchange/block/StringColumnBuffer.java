@@ -115,6 +115,11 @@ final class StringColumnBuffer extends ColumnBuffer {
   }
 
   @Override
+  void reserveDecodedRows(int rowCount) {
+    entries = ensureCapacity(entries, rowCount);
+  }
+
+  @Override
   void decodeValues(BlockInput input, int valueCount, CodecContext context) {
     long[] indexes = context.reserveNumbers(valueCount);
     input.readNumbers(indexes, 0, valueCount);
