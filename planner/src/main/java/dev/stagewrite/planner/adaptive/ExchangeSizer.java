@@ -77,6 +77,12 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
   /** The partition count above which further ones cost more in small blocks than they balance. */
   private static final int MAXIMUM_SPARE_PARTITION_COUNT = 512;
 
+  /** The stored size of a join's build partition that the heap of a slot of 4 GB can hold. */
+  private static final long HEAP_PARTITION_BYTES = 8_000_000;
+
+  /** Up to this count, smaller blocks cost less than refining the partitions of a join. */
+  private static final int MAXIMUM_HEAP_PARTITION_COUNT = 1024;
+
   /** Creates a sizer for a stage whose batch indexes are not reserved yet. */
   ExchangeSizer(SizingSettings settings) {
     this(settings, MAXIMUM_BATCH_COUNT);
@@ -187,7 +193,9 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
     int batchCount = chooseBatchCount(sizeBytes, 0, producerCount);
     long minimumCount =
         Math.max(
-            batchCount,
+            Math.max(
+                batchCount,
+                Math.min(expectedBytes / HEAP_PARTITION_BYTES, MAXIMUM_HEAP_PARTITION_COUNT)),
             Math.min(
                 Math.max(
                     (long) PARTITIONS_PER_BATCH * batchCount,
