@@ -6,6 +6,7 @@ import dev.stagewrite.plan.AttachedMatches;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Join;
+import dev.stagewrite.sql.relation.JoinKey;
 import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.OpaqueQuery;
 import dev.stagewrite.sql.relation.Operator;
@@ -18,47 +19,96 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the last join of a {@link PositionJoinPlanner}, if it can be {@link AttachedMatches}. */
 final class AttachedMatchesPlanner {
   private static final String VIEW_NAME = "attached_matches";
+
+  /** The right side of {@code join}, which reads a BY_SPLIT exchange. */
+  private record Exchange(Join join, Scan scan, AttachedMatches.Positions positions) {}
 
   private AttachedMatchesPlanner() {}
 
   /** {@code printer} returns the SQL that the stage stores for a query. */
   static Optional<AttachedMatches> findHint(
       Subplan subplan, List<StageQuery> queries, Function<StageQuery, String> printer) {
+    // An opaque query may scan one of its tables several times.
+    if (subplan.root().streamOperators().anyMatch(OpaqueQuery.class::isInstance)) {
+      return Optional.empty();
+    }
     List<String> views = JoinFilterPlanner.listViews(subplan.root());
     for (Operator operator : subplan.root().streamOperators().toList()) {
-      // An opaque query may scan one of its tables several times.
-      if (operator instanceof Join join
-          && join.type() == JoinType.INNER
-          && DirectScanPlanner.joinsByRowNumber(join)
-          && join.right() instanceof Project project
-          && project.input() instanceof Filter filter
-          && filter.input() instanceof Scan matches
-          && subplan.root().streamOperators().noneMatch(OpaqueQuery.class::isInstance)) {
-        Operator rows = ((Window) join.left()).input();
-        String splitId = Expression.listColumns(filter.conditions()).iterator().next();
+      if (!(operator instanceof Join join && join.type() == JoinType.INNER)) {
+        continue;
+      }
+      Join dropping =
+          join.left() instanceof Join left && left.type() == JoinType.ANTI ? left : null;
+      Operator numbered = dropping == null ? join.left() : dropping.left();
+      Exchange matches = findExchange(join.withInputs(numbered, join.right())).orElse(null);
+      Exchange dropped = dropping == null ? null : findExchange(dropping).orElse(null);
+      if (matches != null && (dropping == null || dropped != null)) {
+        Operator rows = ((Window) numbered).input();
+        String pairsSql =
+            "FROM (%s) POSITIONAL JOIN (%s)"
+                .formatted(
+                    printer.apply(StageQuery.of(rows)),
+                    printer.apply(StageQuery.of(matches.scan())));
         return findScan(rows)
             .filter(scan -> Collections.frequency(views, scan.sourceName()) == 1)
             .map(
                 scan ->
                     new AttachedMatches(
                         scan.sourceName(),
-                        matches.sourceName(),
-                        requireNonNull(matches.sourceColumns().get(splitId)),
-                        requireNonNull(
-                            matches.sourceColumns().get(join.keys().get(0).rightColumn())),
+                        matches.positions().viewName(),
+                        matches.positions().splitIdColumn(),
+                        matches.positions().numberColumn(),
+                        dropped == null ? null : dropped.positions(),
                         VIEW_NAME,
-                        "FROM (%s) POSITIONAL JOIN (%s)"
-                            .formatted(
-                                printer.apply(StageQuery.of(rows)),
-                                printer.apply(StageQuery.of(matches))),
+                        dropped == null ? pairsSql : formatAntiJoin(pairsSql, dropped, printer),
                         listReplacements(join, queries, printer)));
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the right side of {@code join}, if it has the positions of the numbered left rows. */
+  private static Optional<Exchange> findExchange(Join join) {
+    Operator right = join.right();
+    while (right instanceof Project project && project.items().isEmpty()) {
+      right = project.input();
+    }
+    if (!(DirectScanPlanner.joinsByRowNumber(join)
+        && right instanceof Filter filter
+        && filter.input() instanceof Scan scan)) {
+      return Optional.empty();
+    }
+    String splitId = Expression.listColumns(filter.conditions()).iterator().next();
+    return Optional.of(
+        new Exchange(
+            join,
+            scan,
+            new AttachedMatches.Positions(
+                scan.sourceName(),
+                requireNonNull(scan.sourceColumns().get(splitId)),
+                requireNonNull(scan.sourceColumns().get(join.keys().get(0).rightColumn())))));
+  }
+
+  /** Keeps the pairs without a position in {@code dropped}, and checks the others. */
+  private static String formatAntiJoin(
+      String pairsSql, Exchange dropped, Function<StageQuery, String> printer) {
+    JoinKey numbers = dropped.join().keys().get(0);
+    return "FROM (SELECT *, %s AS %s %s POSITIONAL JOIN (%s)) WHERE NOT (%s)"
+        .formatted(
+            numbers.rightColumn(),
+            numbers.leftColumn(),
+            pairsSql,
+            printer.apply(StageQuery.of(dropped.scan())),
+            Stream.concat(
+                    Stream.of(numbers.rightColumn() + " IS NOT NULL"),
+                    dropped.join().conditions().stream().map(Expression::getSql))
+                .collect(Collectors.joining(" AND ")));
   }
 
   /** Returns the scan whose rows {@code operator} has, each once. */

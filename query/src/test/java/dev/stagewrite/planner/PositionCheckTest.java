@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch fails if its scan numbers the rows of a split differently from an earlier stage. */
@@ -58,15 +59,33 @@ class PositionCheckTest {
         "SELECT payload, maximum FROM (FROM e WHERE n % 3 > 0) JOIN s USING (k)"
       })
   void failsIfTheFirstScanShiftsItsRowNumbers(String sql) {
+    assertShiftFails(sql, 0);
+  }
+
+  /** With a negative bound the join has no match, so no outranked row is in its result. */
+  @ParameterizedTest
+  @CsvSource({"0, 50", "1, 50", "0, -50"})
+  void failsIfEitherScanBeforeTheLastShiftsItsRowNumbers(int scanIndex, int bound) {
+    assertShiftFails(
+        """
+        SELECT payload, maximum
+        FROM (FROM e QUALIFY row_number() OVER (PARTITION BY id ORDER BY n DESC) = 1) e
+        JOIN s ON e.k = s.k AND greatest(maximum, repeated) < %d"""
+            .formatted(bound),
+        scanIndex);
+  }
+
+  private static void assertShiftFails(String sql, int scanIndex) {
     QueryRequest request = fixture.createRequest(sql).withBroadcastLimitBytes(0L);
     JobDefinition definition =
         new QueryPlanner(fixture.getEnvironment(), 3).defineJob(request, Optional.empty());
     QueryPlan plan = QueryPlan.parsePlan(definition.producer());
     List<StagePlan> stages = new ArrayList<>(plan.stages());
-    StagePlan first =
-        stages.stream().filter(stage -> stage.sql().contains(NUMBER_SQL)).findFirst().orElseThrow();
+    StagePlan shifted =
+        stages.stream().filter(stage -> stage.sql().contains(NUMBER_SQL)).toList().get(scanIndex);
     stages.set(
-        stages.indexOf(first), first.mapSql(text -> text.replace(NUMBER_SQL, "1 + " + NUMBER_SQL)));
+        stages.indexOf(shifted),
+        shifted.mapSql(text -> text.replace(NUMBER_SQL, "1 + " + NUMBER_SQL)));
     Job job =
         JobRunner.openJob(
             Table.at(fixture.getEnvironment(), request.table()),

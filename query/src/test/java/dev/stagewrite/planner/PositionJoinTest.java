@@ -55,6 +55,21 @@ class PositionJoinTest {
         SELECT range * 2 % 3401 AS k, range % 90 AS maximum, nullif('L' || range % 7, 'L3') AS label
         FROM range(3300)""",
         2);
+    fixture.addInput(
+        "limits",
+        """
+        SELECT range * 2 % 3401 AS k, nullif(60 + range % 30, 61) AS high, nullif(range % 30, 1) AS low
+        FROM range(3300)""",
+        2);
+    // Only the rows that a later one of their id outranks have a code that is no number.
+    fixture.addInput(
+        "revised",
+        """
+        SELECT range AS n, (hash(range % 11500) >> 4)::BIGINT AS id, range % 100 AS weight,
+          range * 7919 % 8000 AS slot, if(range < 500, 0, 1 + range * 2 % 3000) AS k, if(range < 500, 'none', k::VARCHAR)[:4] AS code,
+          md5(range::VARCHAR) || md5((-range - 1)::VARCHAR) || sha256(range::VARCHAR) AS payload
+        FROM range(12000)""",
+        4);
     fixture.addInput("early", "SELECT range AS n, range % 7 AS maximum FROM range(2000)", 2);
   }
 
@@ -167,6 +182,79 @@ class PositionJoinTest {
       assertThat(joinsPositions(QueryPlan.of(job))).isTrue();
       assertThat(readers.get(readers.size() - 1)).contains(ScanReader.HEAP, ScanReader.FUNCTION);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | id    | SELECT n, payload, label FROM latest JOIN u USING (k)
+          true  | id    | SELECT n, payload, maximum FROM latest l LEFT JOIN s ON l.k = s.k AND weight > maximum
+          true  | id    | SELECT n, payload FROM (FROM latest WHERE weight > 9) ANTI JOIN u USING (k)
+          true  | id    | SELECT code::BIGINT AS number, payload, label FROM latest JOIN u USING (k)
+          false | id    | SELECT n, payload, label FROM latest JOIN u ON code::BIGINT = u.k
+          false | id    | SELECT n, payload, label FROM latest l JOIN u ON l.k = u.k AND code::BIGINT > maximum
+          false | id    | SELECT n, payload, label FROM (FROM latest WHERE code::BIGINT > 9) JOIN u USING (k)
+          false | slot  | SELECT n, payload, label FROM latest JOIN u USING (k)
+          """)
+  void joinsOutrankedRowsOnlyIfTheyAreFewAndCannotFail(
+      boolean expectsDeferral, String key, String sql) {
+    QueryPlan plan =
+        fixture.runAndCompare(
+            createRequest(
+                "WITH latest AS (FROM revised QUALIFY row_number() OVER (PARTITION BY %s ORDER BY n DESC) = 1) %s"
+                    .formatted(key, sql)),
+            1);
+    assertThat(
+            plan.stages().stream()
+                .anyMatch(stage -> stage.listExchanges(ReadMode.BY_SPLIT).size() == 2))
+        .isEqualTo(expectsDeferral);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | e JOIN limits l ON e.k = l.k AND weight > high
+          true  | e JOIN limits l ON e.k = l.k AND weight >= high
+          true  | e JOIN limits l ON e.k = l.k AND weight < low
+          true  | e JOIN limits l ON e.k = l.k AND low >= weight
+          true  | e JOIN limits l ON e.k = l.k AND high <= weight AND low < weight
+          true  | e SEMI JOIN limits l ON e.k = l.k AND high < weight
+          true  | LATEST e JOIN limits l ON e.k = l.k AND weight >= high
+          false | e JOIN limits l ON e.k = l.k AND weight > low
+          false | e JOIN limits l ON e.k = l.k AND weight <> high
+          false | e JOIN limits l ON e.k = l.k AND (weight > high OR weight < low)
+          false | e LEFT JOIN limits l ON e.k = l.k AND weight > high
+          false | e ANTI JOIN limits l ON e.k = l.k AND weight > high
+          """)
+  void dropsProbeRowsOutsideTheBoundsOfTheBuildSide(boolean expectsBounds, String joinSql) {
+    QueryPlan plan =
+        fixture.runAndCompare(createRequest("SELECT n, weight, payload FROM " + joinSql), 1);
+    assertThat(joinsPositions(plan)).isTrue();
+    assertThat(
+            plan.stages().stream()
+                .anyMatch(
+                    stage ->
+                        !stage.listScans().isEmpty()
+                            && !stage.listExchanges(ReadMode.WHOLE).isEmpty()))
+        .isEqualTo(expectsBounds);
+  }
+
+  /** The planner samples four files, and only the second of nine has the lowest value. */
+  @Test
+  void takesTheBoundsFromAllBuildRows() {
+    fixture.addInput(
+        "uneven",
+        "SELECT range * 2 % 3401 AS k, if(range BETWEEN 450 AND 650, 0, 70) + range % 20 AS high FROM range(3330)",
+        9);
+    QueryPlan plan =
+        fixture.runAndCompare(
+            createRequest("SELECT n, payload FROM e JOIN uneven u ON e.k = u.k AND weight > high"),
+            1);
+    assertThat(plan.stages()).anyMatch(stage -> !stage.listExchanges(ReadMode.WHOLE).isEmpty());
   }
 
   static IntStream listSeeds() {
