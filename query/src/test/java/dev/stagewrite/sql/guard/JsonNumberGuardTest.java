@@ -62,6 +62,8 @@ class JsonNumberGuardTest {
           json_value(j, '$.fee')                    | 0.10
           s ->> 'n'                                 | 12345678901234567.89
           list_transform([j], lambda x: x ->> 'fee') | [0.10]
+          list_transform([j], lambda x: x -> 'fee') | [0.10]
+          list_transform([j], lambda x: x -> 'o' -> 'n') | [-12345678901234567.89]
           """)
   void returnsTextOfNumber(String expression, String expectedText) {
     String sql = "SELECT (%1$s)::VARCHAR, count(*) FROM t GROUP BY %1$s".formatted(expression);

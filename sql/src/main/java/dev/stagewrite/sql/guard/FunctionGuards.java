@@ -88,6 +88,7 @@ public final class FunctionGuards {
   private SqlExpression rewriteMergePatch(Call call) {
     int count = call.arguments().size();
     if (count < 2
+        || JsonFunctionGuard.isGuarded(call)
         || call.hasNode(Operation.class, node -> node.isOperation(OperationType.OPERATOR_UNPACK))) {
       return call;
     }

@@ -1,5 +1,8 @@
 package dev.stagewrite.sql.guard;
 
+import static dev.stagewrite.sql.guard.JsonMarkers.RESPELLED_NUMBER_PATTERN;
+import static dev.stagewrite.sql.guard.JsonMarkers.START_MARKER;
+import static dev.stagewrite.sql.guard.JsonMarkers.removeMarkers;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.sql.analysis.AnalysisContext;
@@ -29,26 +32,16 @@ public final class JsonNumberGuard {
   private static final String TEXT_FUNCTIONS = "->>|json_extract_(string|path_text)";
   private static final String JSON_FUNCTIONS = "json_extract(_path)?|json_value";
   private static final String NUMBER = "-?\\d[-+.\\deE]*";
-  private static final String START_MARKER = "<stagewrite_number>";
-  private static final String END_MARKER = "</stagewrite_number>";
   private static final Pattern LAST_KEY_PATTERN =
       Pattern.compile("(?:\\$.*\\.|/(?:.*/)?)?(\"?)(?<key>[A-Za-z_]\\w*)\\1");
 
   private static final Pattern PATH_STEPS_PATTERN = Pattern.compile("(\\.\\w+|\\[\\d{1,9}])+");
 
-  /** Follows each string of the document $1 with an empty pair of markers, and removes those. */
-  private static final String MARKED_DOCUMENT =
-      """
-      replace(regexp_replace($1::JSON::VARCHAR, '("(?:[^"\\\\]|\\\\.)*")|(%1$s)', '\\1"%2$s\\2%3$s"', 'g'), '"%2$s%3$s"', '')"""
-          .formatted(NUMBER, START_MARKER, END_MARKER);
+  private static final String MARKED_DOCUMENT = JsonMarkers.addMarkers("$1", NUMBER);
 
   /** Much faster than {@link #MARKED_DOCUMENT}. A quote inside a string follows a backslash. */
   private static final String QUOTED_KEY_DOCUMENT =
       "regexp_replace($1::JSON::VARCHAR, '(\"%s\"\\s*:\\s*)(%s)', '\\1\"\\2\"', 'g')";
-
-  /** Matches a document with a number that DuckDB may print in another way. */
-  private static final String RESPELLED_NUMBER_PATTERN =
-      "(^|[:,\\[\\s])-?(\\d+\\.\\d*0([^\\d]|$)|[\\d.]{16}|[\\d.]+[eE]|0\\.0000)";
 
   private JsonNumberGuard() {}
 
@@ -85,6 +78,11 @@ public final class JsonNumberGuard {
         lookups.putIfAbsent(call, Lookup.ofScalar(call.getName()));
       }
     }
+    context.findNodes(Lambda.class).stream()
+        .filter(Lambda::hasKeyword)
+        .flatMap(lambda -> lambda.findNodes(Lambda.class).stream())
+        .filter(arrow -> !arrow.hasKeyword() && isSinglePath(arrow.body()))
+        .forEach(arrow -> lookups.putIfAbsent(arrow, Lookup.ofScalar("json_extract")));
     for (SqlExpression outer : List.copyOf(lookups.keySet())) {
       SqlNode node = outer;
       while (!node.listChildren().isEmpty()
@@ -141,9 +139,11 @@ public final class JsonNumberGuard {
   }
 
   private static boolean hasSingleResult(Call call) {
-    return call.arguments().size() == 2
-        && call.getOperand(1) instanceof Literal path
-        && !path.text().contains("*");
+    return call.arguments().size() == 2 && isSinglePath(call.getOperand(1));
+  }
+
+  private static boolean isSinglePath(SqlExpression path) {
+    return path instanceof Literal literal && !literal.text().contains("*");
   }
 
   private static boolean hasMarker(SqlExpression node) {
@@ -263,10 +263,5 @@ public final class JsonNumberGuard {
     return path instanceof Literal
         || (!path.listChildren().isEmpty()
             && path.listChildren().stream().allMatch(Literal.class::isInstance));
-  }
-
-  private static String removeMarkers(String value) {
-    return "replace(replace(replace(replace(%1$s::VARCHAR, '\"%2$s', ''), '%3$s\"', ''), '%2$s', ''), '%3$s', '')"
-        .formatted(value, START_MARKER, END_MARKER);
   }
 }

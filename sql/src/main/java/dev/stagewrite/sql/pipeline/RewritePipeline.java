@@ -21,9 +21,11 @@ import dev.stagewrite.sql.guard.ChainedCalls;
 import dev.stagewrite.sql.guard.CorrelatedValueGuard;
 import dev.stagewrite.sql.guard.FunctionGuards;
 import dev.stagewrite.sql.guard.GroupingGuards;
+import dev.stagewrite.sql.guard.JsonFunctionGuard;
 import dev.stagewrite.sql.guard.JsonKeyGuard;
 import dev.stagewrite.sql.guard.JsonNumberGuard;
 import dev.stagewrite.sql.guard.LongInLists;
+import dev.stagewrite.sql.guard.MacroArgumentGuard;
 import dev.stagewrite.sql.guard.MapLiterals;
 import dev.stagewrite.sql.guard.NanosecondCastGuard;
 import dev.stagewrite.sql.guard.NanosecondGuard;
@@ -109,6 +111,8 @@ public final class RewritePipeline {
           new RewriteRule("date_functions", CalendarGuards::rewriteQuery),
           new RewriteRule("range_frames", RangeFrameGuard::rewriteQuery),
           new RewriteRule("map_literals", MapLiterals::rewriteQuery),
+          new RewriteRule("macro_arguments", MacroArgumentGuard::rewriteQuery),
+          new RewriteRule("json_functions", JsonFunctionGuard::rewriteQuery),
           new RewriteRule("random_conditions", QueryGuards::rewriteRandomCalls),
           new RewriteRule("row_samples", TableGuards::rewriteSamples),
           new RewriteRule("outer_row_counts", TableGuards::rewriteRowCounts),

@@ -6,11 +6,13 @@ import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Lambda;
+import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Operation;
 import dev.stagewrite.sql.syntax.SqlNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +26,22 @@ public record Let(List<Item> bindings, SqlExpression body) {
   /** Returns the alias of the binding with {@code number}. */
   public static String formatName(int number) {
     return NAME_PREFIX + number;
+  }
+
+  /**
+   * Returns a Let whose body is {@code call}, and which binds the operands whose indexes satisfy
+   * {@code isBound}. Literals stay in the call, because their types depend on their positions.
+   */
+  public static Let bindOperands(Call call, IntPredicate isBound) {
+    List<Item> bindings = new ArrayList<>();
+    Call body = call;
+    for (int index = 0; index < call.arguments().size(); index++) {
+      if (!(call.getOperand(index) instanceof Literal) && isBound.test(index)) {
+        bindings.add(new Item(formatName(index + 1), call.getOperand(index)));
+        body = body.withOperand(index, new ColumnReference(formatName(index + 1)));
+      }
+    }
+    return new Let(bindings, body);
   }
 
   /** Returns the Let whose {@link #toCall} is {@code node}. */

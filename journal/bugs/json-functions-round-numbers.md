@@ -1,0 +1,17 @@
+# JSON functions other than lookups rounded numbers
+
+**Found by** an independent tester (a model).
+
+**Symptom.** `json_each`, `json_tree`, `json_transform` to text, `json_array`, `json_set`, a cast to `MAP(VARCHAR, VARCHAR)` and a bare `->` in a lambda
+turned `12345678901234567.89` into `12345678901234568.0`, and `1.50` into `1.5`.
+
+**Cause.** Every function that parses a document and prints a part of it keeps numbers as `DOUBLE`. [The earlier guard](json-lookup-rounds-number.md) covered only lookups.
+
+**Fix.** The rule `json_functions` turns the fractions of each JSON operand into marked strings, and removes the markers from the result. A document
+without a number that DuckDB would respell pays one regular expression. A transform or cast takes only its text and JSON parts from the marked document, so its
+numeric parts and its errors stay DuckDB's. `json_each` and `json_tree` move into a subquery that restores `value`, `atom` and `type`, which
+costs their hidden columns `json`, `root` and `rowid`. `json_normalize` and `json_merge_patch_diff` compare numbers, so only those of 17 or more characters are marked.
+
+**What remains.** The plan has no types for the body of a lambda. There, a cast of JSON to a nested type, and a struct or list with JSON inside `to_json`, still round. So does a cast of JSON to `VARIANT`.
+
+**Test.** The `json_functions` cases of `rewrites.txt`, `JsonNumberGuardTest`, and `AssignmentTest.mapOfTextGetsNumbersOfJsonValue`.
