@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param dialects by URI, what the planner found beyond the head of a file. Any other file has the
  *     dialect that its head shows
  * @param textReasons by column, why a CSV column is {@code VARCHAR} although its sample has no word
+ * @param canonicalPaths the folded names of the columns and fields whose inferred type must print
+ *     each value unchanged
  */
 public record TextFormat(
     Kind kind,
@@ -28,11 +30,16 @@ public record TextFormat(
     List<Column> columns,
     String timeZone,
     Map<String, Dialect> dialects,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, TextReason> textReasons) {
-  /** Accepts a record without {@code textReasons}. */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, TextReason> textReasons,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> canonicalPaths) {
+  /** Stands for the elements of a list in {@link #canonicalPaths}. */
+  public static final String ELEMENT = "[]";
+
+  /** Accepts a record without {@code textReasons} or {@code canonicalPaths}. */
   @JsonCreator
   public TextFormat {
     textReasons = Objects.requireNonNullElse(textReasons, Map.of());
+    canonicalPaths = Objects.requireNonNullElse(canonicalPaths, List.of());
   }
 
   /** A property of a column's sample that every other value must have too. */

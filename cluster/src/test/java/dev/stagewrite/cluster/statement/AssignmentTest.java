@@ -11,6 +11,10 @@ import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +30,7 @@ class AssignmentTest extends StatementTestBase {
 
   private final String namespace = "assignment" + NAMESPACE_COUNT.incrementAndGet();
   private Map<String, List<Location>> inputs = Map.of();
+  private Map<String, List<String>> jsonOptions = Map.of();
 
   @Test
   void storesValuesThatFitAnotherType() {
@@ -70,6 +75,53 @@ class AssignmentTest extends StatementTestBase {
 
     assertThatThrownBy(() -> run("INSERT INTO ns.t FROM ns.s"))
         .hasMessageContainingAll("Column " + expectedMessage, "CAST(");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (id, amount) FROM feed",
+        "SELECT [row(id, amount)][1] FROM feed",
+        "SELECT (id, amount) FROM feed UNION ALL SELECT {'id': 2, 'amount': 1.5}",
+        "SELECT {'id': 2, 'amount': struct_extract((id, amount), 2)} FROM feed",
+        "VALUES ((1, (SELECT amount FROM feed)))"
+      })
+  void checksStoredValueInUnnamedStruct(String query) throws IOException {
+    run("CREATE TABLE ns.t (line STRUCT(id INTEGER, amount DECIMAL(9, 1)))");
+    writeFeed("csv", "id,amount\n1,10.25\n");
+    assertThatThrownBy(() -> run("INSERT INTO ns.t " + query))
+        .hasMessageContaining("'line.amount' has the value 10.25,");
+
+    writeFeed("csv", "id,amount\n1,10.50\n");
+    assertThat(run("INSERT INTO ns.t " + query + "; SELECT max(line.amount)::VARCHAR FROM ns.t"))
+        .isEqualTo("[[10.5]]");
+  }
+
+  @Test
+  void unnamedStructKeepsTextAndRoundsComputedValue() throws IOException {
+    writeFeed("csv", "id,code,amount\n1,12E3,10.25\n");
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (lines STRUCT(code VARCHAR, amount DECIMAL(9, 1))[]);
+                INSERT INTO ns.t SELECT [(code, amount * 1)] FROM feed WHERE (id, amount) IN (SELECT (1, 10.25));
+                SELECT lines::VARCHAR FROM ns.t"""))
+        .isEqualTo("[[[{'code': 12E3, 'amount': 10.3}]]]");
+  }
+
+  @Test
+  void mapOfTextGetsNumbersOfJsonValue() throws IOException {
+    writeFeed("jsonl", "{\"m\": {\"a\": 1.50, \"b\": \"x\", \"c\": [0.10], \"d\": null}}");
+    jsonOptions = Map.of("feed", List.of("type.m=JSON"));
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (m MAP(VARCHAR, VARCHAR));
+                INSERT INTO ns.t FROM feed;
+                SELECT m['a'], m['b'], m['c'], m['d'] FROM ns.t"""))
+        .isEqualTo("[[1.50, x, [0.10], null]]");
   }
 
   @Test
@@ -297,6 +349,63 @@ class AssignmentTest extends StatementTestBase {
         .isEqualTo("[[9, 2027-01-13, 1], [10, 2027-01-13, 2]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          csv   | id,code;1,%s               | code     | 12E3
+          jsonl | {"id":1,"code":%s}         | code     | 12E3
+          jsonl | {"id":1,"Item":[{"N":%s}]} | item[1].n | -0
+          """)
+  void refusesUnsampledValueThatItsTypeWouldRespell(
+      String extension, String content, String value, String text) throws IOException {
+    Path feed = Files.createTempDirectory(directory, "feed");
+    for (int index = 0; index < 1500; index++) {
+      Files.writeString(
+          feed.resolve("%04d.%s".formatted(index, extension)),
+          content.replace(';', '\n').formatted(" 5") + "\n");
+    }
+    inputs = Map.of("feed", List.of(Location.of(feed)));
+    String sql = "INSERT INTO ns.t SELECT %1$s FROM feed WHERE %1$s + 1 > 0".formatted(value);
+    assertThat(run("CREATE TABLE ns.t (code VARCHAR);" + sql + "; SELECT DISTINCT * FROM ns.t"))
+        .isEqualTo("[[5]]");
+
+    Files.writeString(
+        feed.resolve("0002." + extension), content.replace(';', '\n').formatted(text) + "\n");
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("would change '" + text + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void textColumnGetsCharactersOfDirectory(String extension) throws IOException, SQLException {
+    Path feed = Files.createTempDirectory(directory, "feed");
+    for (String month : List.of("01", "2", "NULL")) {
+      Path file = feed.resolve("month=" + month + "/day=2027-1-5/0." + extension);
+      Files.createDirectories(file.getParent());
+      try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+          Statement statement = connection.createStatement()) {
+        statement.execute("COPY (SELECT %d AS id) TO '%s'".formatted(month.length(), file));
+      }
+    }
+    inputs = Map.of("feed", List.of(Location.of(feed)));
+    run("CREATE TABLE ns.t (id INTEGER, month VARCHAR, day VARCHAR)");
+
+    assertThat(run("INSERT INTO ns.t SELECT id, month, day FROM feed; FROM ns.t ORDER BY id"))
+        .isEqualTo("[[1, 2, 2027-1-5], [2, 01, 2027-1-5], [4, null, 2027-1-5]]");
+    verifyTable(namespace + "/t");
+    String sql = "INSERT INTO ns.t (id, month) SELECT id + 10, %s FROM feed WHERE month = %d;";
+    assertThatThrownBy(() -> run(sql.formatted("month", 1)))
+        .hasMessageContaining("Directory column 'month'");
+    assertThat(
+            run(
+                sql.formatted("month", 2)
+                    + sql.formatted("printf('%02d', month)", 1)
+                    + "SELECT month FROM ns.t WHERE id > 10 ORDER BY id"))
+        .isEqualTo("[[2], [01]]");
+    verifyTable(namespace + "/t");
+  }
+
   @Test
   void textOfANumberIsTheSameInEveryStatementAndKeepsItsGroups() throws IOException {
     writeFeed("csv", "id,rate\n1,7.5\n2,7.50\n");
@@ -364,7 +473,7 @@ class AssignmentTest extends StatementTestBase {
                 request.sql(),
                 inputs,
                 Map.of(),
-                Map.of(),
+                jsonOptions,
                 Map.of(),
                 request.timeZone(),
                 request.rowLimit()));

@@ -172,6 +172,11 @@ public final class SqlType {
     return children;
   }
 
+  /** Returns the fields of an unnamed struct, whose kind is {@link Kind#OTHER}; otherwise none. */
+  public List<SqlType> listTupleFields() {
+    return SqlTypeParser.parseTupleFields(sql);
+  }
+
   /** Returns the type of the child that has {@code name}, ignoring case. */
   public Optional<SqlType> findChildType(String name) {
     return children.stream()

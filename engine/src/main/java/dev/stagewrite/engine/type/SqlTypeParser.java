@@ -9,6 +9,7 @@ import java.util.Map;
 
 /** Parses the text of a DuckDB type. */
 final class SqlTypeParser {
+  private static final String TUPLE_PREFIX = "TUPLE(";
   private static final Map<String, Kind> KINDS_BY_NAME = new HashMap<>();
 
   static {
@@ -55,6 +56,14 @@ final class SqlTypeParser {
       case ENUM -> SqlType.ofText(kind, text);
       default -> SqlType.ofText(Kind.OTHER, text);
     };
+  }
+
+  static List<SqlType> parseTupleFields(String text) {
+    return text.startsWith(TUPLE_PREFIX) && text.endsWith(")")
+        ? splitAtTopLevel(text.substring(TUPLE_PREFIX.length(), text.length() - 1), ',').stream()
+            .map(SqlTypeParser::parseType)
+            .toList()
+        : List.of();
   }
 
   private static SqlType parseFields(Kind kind, String text, List<String> arguments) {

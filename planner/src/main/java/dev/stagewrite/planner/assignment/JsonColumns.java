@@ -12,6 +12,7 @@ import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,14 +64,17 @@ public final class JsonColumns {
     return type.equals(JSON) ? SqlType.VARCHAR : type.mapChildren(JsonColumns::toStoredType);
   }
 
-  /** Returns {@code query} with the results converted that go to a JSON column, by their names. */
+  /**
+   * Returns {@code query} with the results converted that go to a JSON column or field, by their
+   * names.
+   */
   public static SelectStatement convertResult(
       Engine engine,
       SelectStatement query,
       List<Column> tableColumns,
       Map<String, InputSource> sources) {
     List<Column> targets =
-        tableColumns.stream().filter(column -> column.type().equals(JSON)).toList();
+        tableColumns.stream().filter(column -> column.type().containsType(JSON::equals)).toList();
     if (targets.isEmpty()) {
       return query;
     }
@@ -82,15 +86,18 @@ public final class JsonColumns {
             TextRetyper.listSchemas(sources),
             context -> {
               List<Column> results = RewritePipeline.describeQuery(context);
-              List<Assignment> values =
-                  targets.stream()
-                      .filter(
-                          target ->
-                              results.stream()
-                                  .anyMatch(
-                                      result -> SqlTypes.isSameName(result.name(), target.name())))
-                      .map(target -> new Assignment(Sql.quoteIdentifier(target.name()), target))
-                      .toList();
+              List<Assignment> values = new ArrayList<>();
+              for (Column target : targets) {
+                results.stream()
+                    .filter(result -> SqlTypes.isSameName(result.name(), target.name()))
+                    .findFirst()
+                    .map(result -> declareJson(result.type(), target.type()))
+                    .filter(type -> type.containsType(JSON::equals))
+                    .map(type -> new Column(target.name(), type))
+                    .ifPresent(
+                        column ->
+                            values.add(new Assignment(Sql.quoteIdentifier(column.name()), column)));
+              }
               return new Assignments("", values, List.of(), fromClause).convertValues(context);
             });
     return conversions.isEmpty()
@@ -101,6 +108,24 @@ public final class JsonColumns {
                 .map(entry -> entry.getValue() + " AS " + entry.getKey().value())
                 .sorted()
                 .collect(Collectors.joining(", ", "SELECT * REPLACE (", ") " + fromClause)));
+  }
+
+  /** Returns {@code result} with JSON where {@code declared} has it. Its other parts stay. */
+  private static SqlType declareJson(SqlType result, SqlType declared) {
+    if (declared.equals(JSON)) {
+      return JSON;
+    }
+    return result.withChildren(
+        result.getChildren().stream()
+            .map(
+                child ->
+                    new SqlType.Field(
+                        child.name(),
+                        declared
+                            .findChildType(child.name())
+                            .map(type -> declareJson(child.type(), type))
+                            .orElse(child.type())))
+            .toList());
   }
 
   /** Returns the property changes for a new column at {@code path} of the type {@code typeSql}. */

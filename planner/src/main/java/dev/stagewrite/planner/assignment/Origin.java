@@ -2,6 +2,7 @@ package dev.stagewrite.planner.assignment;
 
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.planner.source.text.TextSchema;
+import dev.stagewrite.sql.analysis.BoundType;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -47,6 +48,11 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
         path,
         Stream.concat(Stream.of(SqlTypes.foldName(name)), position.stream()).toList(),
         isText);
+  }
+
+  /** Returns this origin after a cast of the value from {@code source} to {@code target}. */
+  Origin convertType(BoundType source, BoundType target) {
+    return new Origin(kind, path, TupleFields.convertPosition(position, source, target), isText);
   }
 
   /** Returns this origin for the field {@code name} of the value; empty if it lies in another. */

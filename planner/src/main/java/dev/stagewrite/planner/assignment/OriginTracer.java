@@ -263,7 +263,9 @@ final class OriginTracer {
       return describeComputed(node);
     }
     if (node.isCast() && isImplicitCast(node)) {
-      return operands.get(0);
+      return operands.get(0).stream()
+          .map(origin -> origin.convertType(node.getOperand(0).type(), node.type()))
+          .collect(Collectors.toSet());
     }
     if (node.isCall("json_extract")
         && SUBSCRIPT_PATTERN.matcher(node.getOperand(1).getConstantText()).lookingAt()) {
@@ -285,13 +287,17 @@ final class OriginTracer {
       operands.stream().skip(node.isCall("min|max") ? 0 : 1).forEach(operandOrigins::addAll);
       return operands.get(0);
     }
-    if (node.isCall("struct_extract(_at)?") && node.getOperand(0).type().hasId("STRUCT")) {
+    if (node.isCall("struct_extract(_at)?") && node.getOperand(0).type().hasId("STRUCT", "TUPLE")) {
       BoundExpression key = node.getOperand(1);
-      String name =
-          key.type().isText()
-              ? key.getConstantText()
-              : getFieldName(node.getOperand(0), Integer.parseInt(key.getConstantText()) - 1);
-      return extractField(operands.get(0), name, node.type());
+      String text = (key.isCast() ? key.getOperand(0) : key).getConstantText();
+      if (key.type().isText()) {
+        return extractField(operands.get(0), text, node.type());
+      }
+      if (text.matches("\\d+")) {
+        String name =
+            TupleFields.getChildName(node.getOperand(0).type(), Integer.parseInt(text) - 1);
+        return extractField(operands.get(0), name, node.type());
+      }
     }
     if (node.isConstruct("BOUND_UNNEST")
         || (node.isCall("(list|array)_(extract|element)|map_extract_value")
@@ -299,10 +305,10 @@ final class OriginTracer {
       operands.stream().skip(1).forEach(operandOrigins::addAll);
       return extractField(operands.get(0), Origin.ELEMENT, node.type());
     }
-    if (node.isCall("struct_pack|list_value|unpivot_list|list|array_agg")) {
+    if (node.isCall("struct_pack|row|list_value|unpivot_list|list|array_agg")) {
       Set<Origin> origins = new HashSet<>();
       for (int index = 0; index < operands.size(); index++) {
-        String name = node.isCall("struct_pack") ? getFieldName(node, index) : Origin.ELEMENT;
+        String name = TupleFields.getChildName(node.type(), index);
         operands.get(index).forEach(origin -> origins.add(origin.nestInField(name)));
       }
       return origins;
@@ -322,10 +328,6 @@ final class OriginTracer {
   /** An implicit cast has the location of its operand, which may be an explicit cast. */
   private boolean isImplicitCast(BoundExpression cast) {
     return !castSpans.contains(cast.span()) || cast.span().equals(cast.getOperand(0).span());
-  }
-
-  private static String getFieldName(BoundExpression struct, int index) {
-    return struct.type().children().get(index).name();
   }
 
   private Set<Origin> traceChoice(BoundExpression node, List<Set<Origin>> operands) {

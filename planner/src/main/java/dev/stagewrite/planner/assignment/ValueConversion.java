@@ -6,6 +6,7 @@ import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.engine.type.SqlType.Kind;
 import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.sql.guard.JsonFunctionGuard;
 import dev.stagewrite.sql.rewrite.Let;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +47,14 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
     return switch (target.getKind()) {
       case LIST, ARRAY -> Optional.of(target.getChildren().get(0).type());
       case MAP -> Optional.of(target.getChildren().get(1).type());
-      default -> target.findChildType(name);
+      default -> target.findChildType(resolveFieldName(target, name));
     };
+  }
+
+  /** Returns the field of {@code target} that gets {@code name}, if that is of a tuple. */
+  private static String resolveFieldName(SqlType target, String name) {
+    int index = TupleFields.findIndex(name).orElse(Integer.MAX_VALUE);
+    return index < target.getChildren().size() ? target.getChildren().get(index).name() : name;
   }
 
   /** Returns {@code value} itself if a cast of it needs no check. */
@@ -57,6 +64,9 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
         || target.getKind() == Kind.VARCHAR
         || (target.getKind() == Kind.JSON && source.getKind() != Kind.VARCHAR)) {
       return value;
+    }
+    if (!source.listTupleFields().isEmpty() && target.getKind() == Kind.STRUCT) {
+      return formatTuple(value, source.listTupleFields(), target, position);
     }
     if (!source.getChildren().isEmpty() && !target.getChildren().isEmpty()) {
       return source.getKind() == Kind.STRUCT
@@ -72,14 +82,14 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
       SqlType textMap =
           target.mapChildren(child -> child.equals(JsonColumns.JSON) ? child : SqlType.VARCHAR);
       String map =
-          "CASE WHEN regexp_matches(%1$s::VARCHAR, %2$s) THEN error(%3$s) ELSE CAST(%1$s AS %4$s) END"
+          "CASE WHEN regexp_matches(%1$s::VARCHAR, %2$s) THEN error(%3$s) ELSE %4$s END"
               .formatted(
                   value,
                   Sql.quoteLiteral(LONG_FRACTION_PATTERN),
                   Sql.quoteLiteral(
                       "Column '%s' has a JSON number of more than 15 digits, which its conversion to %s can round. Write CAST(... AS %s) in the statement"
                           .formatted(formatName(position), target, column.type())),
-                  textMap);
+                  JsonFunctionGuard.formatMapCast(value, textMap));
       return formatPart(map, textMap, target, position);
     }
     if (!target.getChildren().isEmpty()) {
@@ -161,6 +171,28 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
     return isChecked
         ? "CASE WHEN %s IS NOT NULL THEN struct_pack(%s) END".formatted(value, fields)
         : value;
+  }
+
+  private String formatTuple(
+      String value, List<SqlType> fields, SqlType target, List<String> position) {
+    if (fields.size() != target.getChildren().size()) {
+      // DuckDB refuses the cast.
+      return value;
+    }
+    StringJoiner parts = new StringJoiner(", ");
+    boolean isChecked = false;
+    for (int index = 0; index < fields.size(); index++) {
+      String part = "struct_extract(%s, %d)".formatted(value, index + 1);
+      String converted =
+          formatPart(
+              part,
+              fields.get(index),
+              target.getChildren().get(index).type(),
+              Origin.appendName(position, TupleFields.formatName(index)));
+      isChecked |= !converted.equals(part);
+      parts.add(converted);
+    }
+    return isChecked ? "CASE WHEN %s IS NOT NULL THEN row(%s) END".formatted(value, parts) : value;
   }
 
   private String formatCollection(
@@ -276,10 +308,14 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
   }
 
   private String formatName(List<String> position) {
-    return column.name()
-        + position.stream()
-            .map(name -> name.equals(Origin.ELEMENT) ? ".element" : "." + name)
-            .reduce("", String::concat);
+    StringBuilder text = new StringBuilder(column.name());
+    SqlType type = column.type();
+    for (String name : position) {
+      text.append('.')
+          .append(name.equals(Origin.ELEMENT) ? "element" : resolveFieldName(type, name));
+      type = findChildType(type, name).orElse(SqlType.NULL);
+    }
+    return text.toString();
   }
 
   private static boolean isExact(SqlType type) {

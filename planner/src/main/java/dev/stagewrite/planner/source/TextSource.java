@@ -23,6 +23,7 @@ import dev.stagewrite.parquet.predicate.ValueRange;
 import dev.stagewrite.planner.source.text.TextSchema;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class TextSource implements InputSource {
 
   private final TextOptions options;
   private final int excludedFileCount;
+  private final DirectoryColumns directories;
   private final TextSchema schema;
   private final TextFormat format;
   private final List<Column> columns;
@@ -68,6 +70,7 @@ public final class TextSource implements InputSource {
       List<ObjectInfo> objects,
       String timeZone) {
     this.options = options;
+    this.directories = directories;
     excludedFileCount = directories.countFiles() - objects.size();
     List<InputFile> plainFiles = objects.stream().map(file -> toInputFile(file, options)).toList();
     schema = TextSchema.inferSchema(environment, options, plainFiles);
@@ -87,7 +90,8 @@ public final class TextSource implements InputSource {
             checkedColumns,
             TimeZones.parseTimeZone(timeZone).getId(),
             schema.dialects(),
-            schema.textReasons());
+            schema.textReasons(),
+            List.of());
     Map<String, Column> columnsByKey = new LinkedHashMap<>();
     schema.columns().forEach(column -> columnsByKey.put(SqlTypes.foldName(column.name()), column));
     for (Column column : directories.getColumns()) {
@@ -114,20 +118,33 @@ public final class TextSource implements InputSource {
 
   private TextSource(
       TextSource source, List<Column> columns, TextSchema schema, TextFormat format) {
+    this(source, columns, schema, format, source.directories, source.files);
+  }
+
+  private TextSource(
+      TextSource source,
+      List<Column> columns,
+      TextSchema schema,
+      TextFormat format,
+      DirectoryColumns directories,
+      List<InputFile> files) {
+    this.directories = directories;
     this.columns = columns;
     options = source.options;
     excludedFileCount = source.excludedFileCount;
     this.schema = schema;
     this.format = format;
-    files = source.files;
+    this.files = files;
     directoryNames.addAll(source.directoryNames);
   }
 
   /**
-   * Returns this input with {@code typesByName} for its columns without a value. The workers still
-   * refuse any value in them.
+   * Returns this input with the types of {@code known} for its columns without a value. The workers
+   * still refuse any value in them.
    */
-  public TextSource withEmptyColumnTypes(Map<String, SqlType> typesByName) {
+  public TextSource withEmptyColumnTypes(PinnedInput known) {
+    Map<String, SqlType> typesByName =
+        known.columns().stream().collect(Collectors.toMap(Column::name, Column::type));
     return new TextSource(
         this,
         columns.stream()
@@ -217,7 +234,64 @@ public final class TextSource implements InputSource {
             replaceTypes.apply(format.columns()),
             format.timeZone(),
             format.dialects(),
-            format.textReasons()));
+            format.textReasons(),
+            format.canonicalPaths()));
+  }
+
+  /** Returns this input, whose workers refuse a value at {@code path} that its type respells. */
+  public TextSource withCanonicalPath(List<String> path) {
+    return new TextSource(
+        this,
+        columns,
+        schema,
+        new TextFormat(
+            format.kind(),
+            format.options(),
+            format.columns(),
+            format.timeZone(),
+            format.dialects(),
+            format.textReasons(),
+            Stream.concat(format.canonicalPaths().stream(), Stream.of(path))
+                .distinct()
+                .sorted(Comparator.comparing(List::toString))
+                .toList()));
+  }
+
+  @Override
+  public Set<String> listRespelledDirectories() {
+    return directories.listRespelledNames(directoryNames, files.stream().map(InputFile::location));
+  }
+
+  @Override
+  public InputSource withDirectoryText(Set<String> columnNames) {
+    Set<String> names = directories.selectTypedNames(directoryNames, columnNames);
+    DirectoryColumns newDirectories = directories.withOriginalText(names);
+    return names.isEmpty()
+        ? this
+        : new TextSource(
+            this,
+            columns.stream()
+                .map(
+                    column ->
+                        names.contains(column.name())
+                            ? new Column(column.name(), SqlType.VARCHAR)
+                            : column)
+                .toList(),
+            schema,
+            format,
+            newDirectories,
+            files.stream()
+                .map(
+                    file -> {
+                      Map<String, @Nullable String> values = new TreeMap<>(file.partitionValues());
+                      values.replaceAll(
+                          (name, value) ->
+                              names.contains(name)
+                                  ? newDirectories.getValues(file.location()).get(name)
+                                  : value);
+                      return file.withPartitionValues(values);
+                    })
+                .toList());
   }
 
   /**
@@ -315,6 +389,11 @@ public final class TextSource implements InputSource {
         .filter(TextSource.class::isInstance)
         .map(TextSource.class::cast)
         .filter(source -> !source.listEmptyColumns().isEmpty());
+  }
+
+  /** Returns whether a column or a field has no type, because it has no value. */
+  public boolean hasUntypedColumn() {
+    return columns.stream().anyMatch(column -> column.type().containsType(SqlType.NULL::equals));
   }
 
   private List<String> listEmptyColumns() {

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.TextFormat;
+import dev.stagewrite.input.text.CanonicalText;
 import dev.stagewrite.input.text.DirectoryValue;
 import dev.stagewrite.input.text.RecordBuffer;
 import dev.stagewrite.input.text.RowOutput;
@@ -43,7 +45,12 @@ public final class CsvRowReader implements RowReader {
   private final CsvRows rows;
   private final CsvRecord record;
 
-  private record Field(int cell, CsvCellConverter converter, @Nullable DirectoryValue directory) {}
+  /** {@code canonicalColumn} is null unless its type must print each value unchanged. */
+  private record Field(
+      int cell,
+      CsvCellConverter converter,
+      @Nullable DirectoryValue directory,
+      @Nullable Column canonicalColumn) {}
 
   /** Reads {@code columns}, which are among those of {@code format}. */
   public CsvRowReader(TextFile file, TextFormat format, List<Column> columns) {
@@ -113,7 +120,10 @@ public final class CsvRowReader implements RowReader {
             valueFormats,
             format.timeZone(),
             format.textReasons().get(column.name())),
-        DirectoryValue.findValue(file, column, format.timeZone()));
+        DirectoryValue.findValue(file, column, format.timeZone()),
+        format.canonicalPaths().contains(List.of(SqlTypes.foldName(column.name())))
+            ? column
+            : null);
   }
 
   /**
@@ -228,6 +238,8 @@ public final class CsvRowReader implements RowReader {
           throw file.createFailure(record.getOffset(), ambiguity);
         }
         return field.converter.describeProblem(text);
+      } else if (field.canonicalColumn != null) {
+        checkCanonicalText(field.canonicalColumn, record.getCell(field.cell));
       }
       if (field.directory != null) {
         field.directory.checkValue(
@@ -236,6 +248,13 @@ public final class CsvRowReader implements RowReader {
       }
     }
     return null;
+  }
+
+  private void checkCanonicalText(Column column, String text) {
+    if (CanonicalText.isRespelled(column.type(), text)) {
+      throw file.createFailure(
+          record.getOffset(), CanonicalText.describeAmbiguity(options, column, text));
+    }
   }
 
   @Override

@@ -3,16 +3,21 @@ package dev.stagewrite.input.text.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.input.TextFormat;
+import dev.stagewrite.input.text.CanonicalText;
 import dev.stagewrite.input.text.PlainValues;
 import dev.stagewrite.input.text.RecordBuffer;
 import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.input.text.ValueConversions;
 import dev.stagewrite.input.text.ValueFormat;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,13 +39,15 @@ final class JsonValueConverter {
   private final Set<String> declaredNames;
   private final JsonLines lines;
   private final String timeZone;
+  private final List<List<String>> canonicalPaths;
   private final Map<SqlType, Map<String, Integer>> indexesByStruct = new HashMap<>();
 
-  JsonValueConverter(TextOptions options, JsonLines lines, String timeZone) {
+  JsonValueConverter(TextOptions options, JsonLines lines, TextFormat format) {
     this.options = options;
     declaredNames = Set.copyOf(options.listDeclaredColumns());
     this.lines = lines;
-    this.timeZone = timeZone;
+    timeZone = format.timeZone();
+    canonicalPaths = format.canonicalPaths();
   }
 
   /**
@@ -69,6 +76,11 @@ final class JsonValueConverter {
     if (token == JsonToken.VALUE_STRING) {
       checkString(column, type, text);
     }
+    if (!canonicalPaths.isEmpty()
+        && CanonicalText.isRespelled(type, text)
+        && canonicalPaths.contains(getPath(parser))) {
+      throw new JsonLines.MismatchException(CanonicalText.describeAmbiguity(options, column, text));
+    }
     byte[] bytes = text.getBytes(UTF_8);
     if (bytes.length > 0 && PlainValues.isPlain(type, bytes, 0, bytes.length, '.')) {
       return text;
@@ -84,6 +96,18 @@ final class JsonValueConverter {
               options, column, text, column.type().getChildren().isEmpty() ? value : null));
     }
     return spelling;
+  }
+
+  /** Returns the folded names of the column and the fields that have the current value. */
+  private static List<String> getPath(JsonParser parser) {
+    List<String> path = new ArrayList<>();
+    for (JsonStreamContext context = parser.getParsingContext();
+        !context.inRoot();
+        context = context.getParent()) {
+      path.add(
+          0, context.inArray() ? TextFormat.ELEMENT : SqlTypes.foldName(context.getCurrentName()));
+    }
+    return path;
   }
 
   /** Refuses a string that is a number or a boolean only by a guess. */

@@ -24,7 +24,7 @@ public record TextSchema(
     Map<List<String>, Trait> traits,
     HeaderEvidence header) {
   /** Stands for the elements of a list in a key of {@link #traits}. */
-  public static final String ELEMENT = "[]";
+  public static final String ELEMENT = TextFormat.ELEMENT;
 
   /** A property of the sampled values that their inferred type does not show. */
   public enum Trait {

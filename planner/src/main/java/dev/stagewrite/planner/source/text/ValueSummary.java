@@ -2,6 +2,7 @@ package dev.stagewrite.planner.source.text;
 
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.input.text.CanonicalText;
 import dev.stagewrite.input.text.ValueConversions;
 import dev.stagewrite.input.text.ValueFormat;
 import java.math.BigDecimal;
@@ -42,14 +43,15 @@ final class ValueSummary {
    * incomplete sample often has another scale.
    */
   static boolean isCanonical(SqlType type, Stream<String> texts, boolean isComplete) {
-    String pattern =
-        switch (type.getKind()) {
-          case BIGINT -> "0|-?[1-9]\\d*";
-          case DATE -> "\\d{4}-\\d\\d-\\d\\d";
-          case DECIMAL -> isComplete ? "-?(0|[1-9]\\d*)\\.\\d{" + type.getScale() + "}" : "";
-          default -> "";
-        };
-    return !pattern.isEmpty() && texts.allMatch(Pattern.compile(pattern).asMatchPredicate());
+    return switch (type.getKind()) {
+      case BIGINT, DATE -> texts.noneMatch(text -> CanonicalText.isRespelled(type, text));
+      case DECIMAL ->
+          isComplete
+              && texts.allMatch(
+                  Pattern.compile("-?(0|[1-9]\\d*)\\.\\d{" + type.getScale() + "}")
+                      .asMatchPredicate());
+      default -> false;
+    };
   }
 
   /** Adds a value, or text if {@code value} is null. */
