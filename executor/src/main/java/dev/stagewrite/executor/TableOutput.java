@@ -47,6 +47,7 @@ final class TableOutput implements BatchSink {
   private final List<EncodedFile> waitingFiles = new ArrayList<>();
   private final AtomicLong sizeBytes = new AtomicLong();
   private long waitingBytes;
+  private boolean isFinishingFiles;
   private @Nullable ResultWriter writer;
   private @Nullable PageCopier copier;
 
@@ -102,13 +103,19 @@ final class TableOutput implements BatchSink {
     TableSink.Arrangement arrangement = ((TableSink) stage.sink()).arrangement();
     if (arrangement == TableSink.Arrangement.TABLE_PARTITIONS
         || (arrangement == TableSink.Arrangement.QUERY_KEYS && options.isSorted())) {
-      writer.finishFiles();
+      finishFiles();
     }
+  }
+
+  private void finishFiles() {
+    isFinishingFiles = true;
+    requireNonNull(writer).finishFiles();
+    isFinishingFiles = false;
   }
 
   @Override
   public void finishOutput(long inputRowCount) {
-    requireNonNull(writer).finishFiles();
+    finishFiles();
     closeWriter();
   }
 
@@ -144,8 +151,13 @@ final class TableOutput implements BatchSink {
   private void startUpload() {
     List<EncodedFile> files = List.copyOf(waitingFiles);
     int kibibytes = (int) (waitingBytes / 1024) + FILE_OVERHEAD_KIBIBYTES * files.size();
+    boolean hasPermits = BACKGROUND_KIBIBYTES.tryAcquire(kibibytes);
+    if (!hasPermits && isFinishingFiles && files.size() == 1) {
+      // This may be the last file. A pause would count as computing, and make the worker seem slow.
+      return;
+    }
     clearWaitingFiles();
-    if (!BACKGROUND_KIBIBYTES.tryAcquire(kibibytes)) {
+    if (!hasPermits) {
       // A store request is never interrupted, and must not keep a cancelled attempt in its slot.
       CancellableWait.awaitResult(
           CompletableFuture.runAsync(

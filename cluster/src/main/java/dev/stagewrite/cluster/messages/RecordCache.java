@@ -62,6 +62,11 @@ public final class RecordCache extends InterceptingObjectStore {
   }
 
   @Override
+  protected ObjectStore findPlacementStore(Location location) {
+    return delegate;
+  }
+
+  @Override
   public Optional<StoredObject> getObject(Location location) {
     CachedRecord record = records.getIfPresent(location);
     return record != null ? Optional.of(record.object()) : delegate.getObject(location);

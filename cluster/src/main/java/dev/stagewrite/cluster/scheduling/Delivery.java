@@ -87,6 +87,20 @@ final class Delivery {
                     && !other.hasTimedOut(nowNanos));
   }
 
+  /**
+   * Returns whether it is uploading, or is probably held up by an upload of its worker that began
+   * before it started.
+   */
+  boolean isWaitingForStore() {
+    return computed != null
+        || worker.deliveries.values().stream()
+            .anyMatch(
+                other ->
+                    other.computed != null
+                        && other.assignment.kind() != Assignment.Kind.ZOMBIE
+                        && other.computedAtNanos - startedAtNanos <= 0);
+  }
+
   /** Records that the worker has reported it in a slot, with {@code sizeBytes} of output. */
   void updateOutputSize(long sizeBytes, long nowNanos) {
     if (!hasReportedSlot || sizeBytes != outputSizeBytes) {

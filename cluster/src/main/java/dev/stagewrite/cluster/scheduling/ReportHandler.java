@@ -191,6 +191,7 @@ final class ReportHandler {
       if (!other.equals(delivery) && !other.assignment.isInjected()) {
         if (delivery.isSpeculative
             && other.hasStarted
+            && other.computed == null
             && other.startedAtNanos - delivery.assignedAtNanos < 0) {
           other.worker.faultCount++;
           other.worker.raiseSlowdown(

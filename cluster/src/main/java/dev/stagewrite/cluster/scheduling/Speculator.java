@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
@@ -24,6 +25,14 @@ final class Speculator {
 
   /** The share of all slots that a job's duplicates of overdue attempts may occupy. */
   private static final double SPECULATION_FRACTION = 0.1;
+
+  /**
+   * If the stragglers that wait for the store exceed this share of the slots, and {@link
+   * #MINIMUM_STALLED_UPLOAD_LIMIT}, the store is slow. Duplicates would only add to its load.
+   */
+  private static final double STALLED_UPLOAD_FRACTION = 0.02;
+
+  private static final int MINIMUM_STALLED_UPLOAD_LIMIT = 2;
 
   private static final int CONCURRENT_ATTEMPT_LIMIT = 3;
   private static final int SCANNED_BATCHES_PER_TICK = 512;
@@ -124,6 +133,16 @@ final class Speculator {
             stragglers.add(Collections.max(attempts, startOrder));
           }
         });
+    // After the timeout of a second attempt, an upload may hang instead.
+    List<Delivery> stalled =
+        stragglers.stream()
+            .filter(attempt -> attempt.isWaitingForStore() && !hasTimedOut(attempt, 2, nowNanos))
+            .toList();
+    if (stalled.size()
+        > Math.max(
+            MINIMUM_STALLED_UPLOAD_LIMIT, STALLED_UPLOAD_FRACTION * dispatcher.getSlotCount())) {
+      stragglers.removeAll(Set.copyOf(stalled));
+    }
     stragglers.sort(startOrder);
     return stragglers;
   }

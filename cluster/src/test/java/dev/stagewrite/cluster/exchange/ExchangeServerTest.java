@@ -114,7 +114,7 @@ class ExchangeServerTest {
           writer.writeObject(
               store,
               new ExchangeDirectory.Owner(TABLE, "job", 0, 1),
-              suffix -> TABLE.resolve(name + suffix),
+              (suffix, storedBytes) -> TABLE.resolve(name + suffix),
               Payload.of(Arrays.copyOf(content, Math.max(270_000, index + length))),
               true,
               1);
@@ -152,7 +152,7 @@ class ExchangeServerTest {
         storage.writeObject(
             countingStore,
             new ExchangeDirectory.Owner(TABLE, "job", 0, 1),
-            suffix -> Location.of(directory).resolve("stage/00/0" + suffix),
+            (suffix, storedBytes) -> Location.of(directory).resolve("stage/00/0" + suffix),
             Payload.of(content),
             false,
             200);

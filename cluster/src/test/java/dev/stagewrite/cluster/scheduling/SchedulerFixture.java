@@ -86,6 +86,15 @@ abstract class SchedulerFixture {
       workers.add(this);
     }
 
+    /** Reports that the oldest assignment has released its slot, and is uploading. */
+    void computeOldest(long computeMillis) {
+      sendEvents(
+          List.of(
+              new WorkerMessage.Computed(
+                  held.get(0).id(), 160_000_000, computeMillis * 1_000_000, 0, 0)),
+          List.of());
+    }
+
     Assignment stageOldest(long computeMillis) {
       Assignment assignment = held.remove(0);
       sendEvents(

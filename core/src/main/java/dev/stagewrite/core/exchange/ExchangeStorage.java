@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,14 +120,15 @@ public final class ExchangeStorage {
    * Writes an object, and returns its location. A replicated one may also get a cached copy on this
    * worker's disk, from which consumers read many objects with one request.
    *
-   * @param createKey returns an unused key of the attempt that ends with the given suffix
+   * @param createKey returns an unused key of the attempt that ends with the given suffix, for the
+   *     given number of bytes in the store
    * @param isReproducible whether the object may have a single copy
    * @param producerCount the number of batches of its stage
    */
   public Location writeObject(
       ObjectStore store,
       ExchangeDirectory.Owner owner,
-      Function<String, Location> createKey,
+      BiFunction<String, Long, Location> createKey,
       Payload payload,
       boolean isReproducible,
       int producerCount) {
@@ -139,7 +140,8 @@ public final class ExchangeStorage {
         && (!isSmall || producerCount >= CACHED_PRODUCER_COUNT)) {
       Location location =
           createKey.apply(
-              worker.settings().address().toSuffix() + (isReplicated ? CachedCopy.SUFFIX : ""));
+              worker.settings().address().toSuffix() + (isReplicated ? CachedCopy.SUFFIX : ""),
+              isReplicated ? payload.getSizeBytes() : 0);
       try {
         worker
             .directory()
@@ -160,7 +162,8 @@ public final class ExchangeStorage {
         }
       }
     }
-    Location location = createKey.apply(isReplicated ? "" : ObjectStore.SINGLE_COPY_SUFFIX);
+    Location location =
+        createKey.apply(isReplicated ? "" : ObjectStore.SINGLE_COPY_SUFFIX, payload.getSizeBytes());
     store.putObject(location, payload, WriteCondition.NONE);
     return location;
   }

@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +69,7 @@ public final class Attempt {
     if (writesExchangeData()) {
       return writeExchangeFile(payload, metrics, false);
     }
-    Location location = createKey(startFile(), "");
+    Location location = createKey(startFile(), "", payload.getSizeBytes());
     boolean isDataFile = layout.isPublished();
     if (metrics.partition().size() != job.getSpec().fields().size() && isDataFile) {
       throw StagewriteException.ofInvalidInput(
@@ -116,7 +117,7 @@ public final class Attempt {
             .writeObject(
                 table.getStore(),
                 owner,
-                suffix -> createKey(fileIndex, suffix),
+                (suffix, storedBytes) -> createKey(fileIndex, suffix, storedBytes),
                 payload,
                 isReproducible,
                 job.getKnownBatchCount(layout.stageIndex()).orElse(0));
@@ -137,12 +138,23 @@ public final class Attempt {
     return fileIndex;
   }
 
-  /** Skips file numbers until the key gives the store's nodes an even share of the job's files. */
-  private Location createKey(int fileIndex, String suffix) {
+  /** Returns an unused key for an object of which the store will receive {@code storedBytes}. */
+  private Location createKey(int fileIndex, String suffix, long storedBytes) {
+    Supplier<Location> keys =
+        () ->
+            new Location(layout.getFile(batchIndex, id, nextFileNumber.getAndIncrement()) + suffix);
+    return storedBytes == 0
+        ? keys.get()
+        : job.getTable()
+            .getStore()
+            .selectLocation(findBalancedKey(fileIndex, keys), keys, storedBytes);
+  }
+
+  /** Skips {@code keys} until one gives the store's nodes an even share of the job's files. */
+  private Location findBalancedKey(int fileIndex, Supplier<Location> keys) {
     long ordinal = (long) job.getId().hashCode() + batchIndex + fileIndex;
     for (int candidateCount = 1; ; candidateCount++) {
-      Location key =
-          new Location(layout.getFile(batchIndex, id, nextFileNumber.getAndIncrement()) + suffix);
+      Location key = keys.get();
       if (isRepetition
           || candidateCount == KEY_CANDIDATE_LIMIT
           || job.getTable().getStore().isBalancedLocation(key, ordinal)) {

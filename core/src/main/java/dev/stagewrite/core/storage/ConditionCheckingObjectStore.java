@@ -33,8 +33,8 @@ public final class ConditionCheckingObjectStore extends InterceptingObjectStore 
   }
 
   @Override
-  public boolean isBalancedLocation(Location location, long ordinal) {
-    return delegate.isBalancedLocation(location, ordinal);
+  protected ObjectStore findPlacementStore(Location location) {
+    return delegate;
   }
 
   private synchronized void checkBucket(Location location) {

@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Chooses the endpoint of a request: one that holds the key, is not much slower than the median,
- * and has the fewest active requests, in that order of priority. Equal endpoints take turns. Slow
- * and failed endpoints get background probes, so no caller waits for their recovery. Thread-safe.
+ * and has the least load, in that order of priority. Equal endpoints take turns. Slow and failed
+ * endpoints get background probes, so no caller waits for their recovery. Thread-safe.
  *
  * <p>The reference is the median, because under load nearly every endpoint is much slower than the
  * best one. Probes have one rate limit for all endpoints, so their number does not grow with the
@@ -34,8 +34,17 @@ final class EndpointSelector {
       new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final AtomicLong nextProbeNanos;
 
-  /** The state of one endpoint, and its role for the key of the request. */
-  record Candidate(Role role, long latencyNanos, int activeRequestCount) {}
+  /**
+   * The state of one endpoint, and its role for the key of the request.
+   *
+   * @param load the active requests, and for a large upload the node's backlog in MiB
+   * @param isDegraded whether it would transfer a body slowly, whatever its latency
+   */
+  record Candidate(Role role, long latencyNanos, int load, boolean isDegraded) {
+    Candidate(Role role, long latencyNanos, int load) {
+      this(role, latencyNanos, load, false);
+    }
+  }
 
   /** The classes of endpoints, from the most preferred to the least. */
   private enum Rank {
@@ -43,6 +52,7 @@ final class EndpointSelector {
     REPLICA,
     // A forwarder would have to wait for one of the slow replicas too.
     SLOW_REPLICA,
+    DEGRADED_REPLICA,
     FORWARDER,
     SLOW_FORWARDER,
     FAILED
@@ -101,7 +111,7 @@ final class EndpointSelector {
             SLOWNESS_FACTOR * latencies[(count - 1) / 2] + SLOWNESS_MARGIN_NANOS);
   }
 
-  /** Returns a number that orders endpoints by rank, and then by their active requests. */
+  /** Returns a number that orders endpoints by rank, and then by their load. */
   @SuppressWarnings("EnumOrdinal")
   private static long computeCost(Candidate candidate, boolean isSlow) {
     Rank rank =
@@ -109,10 +119,13 @@ final class EndpointSelector {
             ? Rank.FAILED
             : switch (candidate.role()) {
               case LEADER -> isSlow ? Rank.SLOW_REPLICA : Rank.LEADER;
-              case REPLICA -> isSlow ? Rank.SLOW_REPLICA : Rank.REPLICA;
+              case REPLICA ->
+                  candidate.isDegraded()
+                      ? Rank.DEGRADED_REPLICA
+                      : isSlow ? Rank.SLOW_REPLICA : Rank.REPLICA;
               case FORWARDER -> isSlow ? Rank.SLOW_FORWARDER : Rank.FORWARDER;
             };
-    return ((long) rank.ordinal() << Integer.SIZE) + candidate.activeRequestCount();
+    return ((long) rank.ordinal() << Integer.SIZE) + candidate.load();
   }
 
   private boolean acquireProbePermit() {

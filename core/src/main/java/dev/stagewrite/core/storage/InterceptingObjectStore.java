@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every request through one method, which chooses the store and decides how to call it. */
@@ -28,6 +29,24 @@ public abstract class InterceptingObjectStore implements ObjectStore {
    */
   protected abstract <T> T intercept(
       Operation operation, Location location, Function<ObjectStore, T> request);
+
+  /** Returns the store that chooses a name such as {@code location}; null if any name will do. */
+  protected @Nullable ObjectStore findPlacementStore(Location location) {
+    return null;
+  }
+
+  @Override
+  public boolean isBalancedLocation(Location location, long ordinal) {
+    ObjectStore store = findPlacementStore(location);
+    return store == null || store.isBalancedLocation(location, ordinal);
+  }
+
+  @Override
+  public Location selectLocation(
+      Location preferred, Supplier<Location> alternatives, long sizeBytes) {
+    ObjectStore store = findPlacementStore(preferred);
+    return store == null ? preferred : store.selectLocation(preferred, alternatives, sizeBytes);
+  }
 
   @Override
   public Optional<StoredObject> getObject(Location location) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +130,15 @@ public interface ObjectStore {
    */
   default boolean isBalancedLocation(Location location, long ordinal) {
     return true;
+  }
+
+  /**
+   * Returns the name of a new object: {@code preferred}, or one of {@code alternatives} whose nodes
+   * have less load at present. Only the bundled store's client sends requests for that.
+   */
+  default Location selectLocation(
+      Location preferred, Supplier<Location> alternatives, long sizeBytes) {
+    return preferred;
   }
 
   /**

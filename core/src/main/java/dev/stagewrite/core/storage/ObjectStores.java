@@ -79,9 +79,8 @@ public final class ObjectStores {
       }
 
       @Override
-      public boolean isBalancedLocation(Location location, long ordinal) {
-        ObjectStore store = s3Store;
-        return store == null || location.isLocal() || store.isBalancedLocation(location, ordinal);
+      protected @Nullable ObjectStore findPlacementStore(Location location) {
+        return location.isLocal() ? null : s3Store;
       }
 
       // Created on first use, so that a local job needs no S3 settings.

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,7 +22,8 @@ record PlacementHint(
   static final String HEADER_NAME = "x-stagewrite-placement";
   static final PlacementHint ABSENT = new PlacementHint("", 0, Set.of(), Set.of());
 
-  private static final int REPLICA_COUNT = 3;
+  static final int REPLICA_COUNT = 3;
+
   private static final Pattern FORMAT =
       Pattern.compile("v1 groups=(\\d{1,9}) holds=([\\d,]*) leads=([\\d,]*)");
   private static final Pattern GROUP_INDEX = Pattern.compile("\\d{1,9}");
@@ -44,6 +46,19 @@ record PlacementHint(
             parseGroups(matcher.group(2)),
             parseGroups(matcher.group(3)))
         : new PlacementHint(header, 0, Set.of(), Set.of());
+  }
+
+  /**
+   * Returns what the node with {@code nodeIndex} sends while every node of its store is healthy.
+   */
+  static PlacementHint predictHint(int nodeIndex, int nodeCount) {
+    return new PlacementHint(
+        "",
+        nodeCount,
+        IntStream.range(0, REPLICA_COUNT)
+            .mapToObj(offset -> Math.floorMod(nodeIndex - offset, nodeCount))
+            .collect(Collectors.toUnmodifiableSet()),
+        Set.of(nodeIndex));
   }
 
   private static Set<Integer> parseGroups(String list) {

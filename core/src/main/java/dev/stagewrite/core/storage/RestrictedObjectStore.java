@@ -31,8 +31,8 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
   }
 
   @Override
-  public boolean isBalancedLocation(Location location, long ordinal) {
-    return delegate.isBalancedLocation(location, ordinal);
+  protected ObjectStore findPlacementStore(Location location) {
+    return delegate;
   }
 
   @Override

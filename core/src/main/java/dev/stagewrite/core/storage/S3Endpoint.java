@@ -5,7 +5,11 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.TlsContexts;
 import java.net.URI;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,6 +41,21 @@ final class S3Endpoint {
   /** For this long, a response tells whether its node is repairing. */
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** For this long, large transfers avoid a node whose last one was slow. */
+  private static final long SLOWNESS_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int MAXIMUM_SLOW_TRANSFER_COUNT = 3;
+
+  private static final Duration LOAD_LIFETIME = Duration.ofSeconds(2);
+
+  private static final ExecutorService PROBE_EXECUTOR =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "s3-probe");
+            thread.setDaemon(true);
+            return thread;
+          });
+
   final URI bucketUri;
   final HttpHost host;
   final S3Signer signer;
@@ -44,16 +63,29 @@ final class S3Endpoint {
   final AtomicInteger activeRequestCount = new AtomicInteger();
   final RequestPacer pacer = new RequestPacer(System::nanoTime, Sleeper.SYSTEM, new Random());
   private final PoolingHttpClientConnectionManager connections;
+
+  /** An upload waits this long for a report, and a node that is later counts as unresponsive. */
+  private final long loadTimeoutNanos;
+
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong latencyNanos = new AtomicLong();
   private volatile long answeredAtNanos = System.nanoTime();
   private volatile PlacementHint placement = PlacementHint.ABSENT;
   private volatile long reportedAtNanos = System.nanoTime() - REPORT_LIFETIME_NANOS;
   private volatile boolean wasRepairing;
+  private volatile long slowUntilNanos = System.nanoTime();
+  private volatile int slowTransferCount;
+  private volatile LoadReport load = LoadReport.ABSENT;
+  private volatile long loadReportedAtNanos = reportedAtNanos;
+  private volatile CompletableFuture<?> loadProbe = CompletableFuture.completedFuture(true);
+
+  /** Completes with {@link #loadProbe}, or at its timeout. */
+  private volatile CompletableFuture<?> loadWait = loadProbe;
 
   S3Endpoint(URI bucketUri, S3Settings settings, Clock clock) {
     signer = new S3Signer(settings, clock);
     this.bucketUri = bucketUri;
+    loadTimeoutNanos = settings.stallTimeout().toNanos() / 3;
     host = new HttpHost(bucketUri.getScheme(), bucketUri.getHost(), bucketUri.getPort());
     // The connection manager's builder would load the JVM's trust store even for plain HTTP.
     TlsSocketStrategy tls =
@@ -108,13 +140,74 @@ final class S3Endpoint {
     return placement;
   }
 
-  boolean hasRecentReport() {
-    return System.nanoTime() - reportedAtNanos < REPORT_LIFETIME_NANOS;
+  /** Takes {@code prediction} as the hint, unless the endpoint has one. */
+  synchronized void assumePlacement(PlacementHint prediction) {
+    if (placement.equals(PlacementHint.ABSENT)) {
+      placement = prediction;
+    }
+  }
+
+  /** Returns whether the node has failed, or does not report its load in time. */
+  boolean isUnresponsive() {
+    return (loadWait.isDone() && !loadProbe.isDone())
+        || latencyNanos.get() >= EndpointSelector.FAILURE_LATENCY_NANOS;
   }
 
   /** Returns whether the node has just said that it copies bodies from its peers. */
   boolean isRepairing() {
-    return wasRepairing && hasRecentReport();
+    return wasRepairing && System.nanoTime() - reportedAtNanos < REPORT_LIFETIME_NANOS;
+  }
+
+  /** Returns whether there is a recent sign that the node would transfer a body slowly. */
+  boolean isDegraded() {
+    return System.nanoTime() - slowUntilNanos < 0 || isUnresponsive();
+  }
+
+  /** Each consecutive slow transfer makes the node count as degraded for longer. */
+  synchronized void recordTransfer(boolean isSlow) {
+    int count = isSlow ? Math.min(MAXIMUM_SLOW_TRANSFER_COUNT, slowTransferCount + 1) : 0;
+    slowTransferCount = count;
+    slowUntilNanos = System.nanoTime() + count * SLOWNESS_LIFETIME_NANOS;
+  }
+
+  /** Returns the last report, or {@link LoadReport#ABSENT} if it is outdated. */
+  LoadReport getLoad() {
+    return hasLoadReport(LOAD_LIFETIME) ? load : LoadReport.ABSENT;
+  }
+
+  private boolean hasLoadReport(Duration lifetime) {
+    return System.nanoTime() - loadReportedAtNanos < lifetime.toNanos();
+  }
+
+  /**
+   * Runs {@code probe} in the background, unless one is running or the last report is younger than
+   * {@code lifetime}, or the endpoint has failed.
+   */
+  synchronized void requestLoad(Duration lifetime, Runnable probe) {
+    if (loadProbe.isDone()
+        && !hasLoadReport(lifetime)
+        && latencyNanos.get() < EndpointSelector.FAILURE_LATENCY_NANOS) {
+      CompletableFuture<Boolean> result =
+          CompletableFuture.supplyAsync(() -> runProbe(probe), PROBE_EXECUTOR);
+      loadWait = result.copy().completeOnTimeout(false, loadTimeoutNanos, TimeUnit.NANOSECONDS);
+      loadProbe = result;
+    }
+  }
+
+  /** Waits until a requested report has arrived, or is a third of the stall timeout late. */
+  void waitForLoad() {
+    loadWait.join();
+  }
+
+  /** Returns whether the endpoint has answered. */
+  private boolean runProbe(Runnable probe) {
+    try {
+      probe.run();
+      return true;
+    } catch (StagewriteException e) {
+      recordFailure();
+      return false;
+    }
   }
 
   void recordPlacement(HttpResponse response) {
@@ -122,7 +215,14 @@ final class S3Endpoint {
     reportedAtNanos = System.nanoTime();
     Header header = response.getFirstHeader(PlacementHint.HEADER_NAME);
     if (header != null && !placement.header().equals(header.getValue())) {
-      placement = PlacementHint.parseHeader(header.getValue());
+      synchronized (this) {
+        placement = PlacementHint.parseHeader(header.getValue());
+      }
+    }
+    Header loadHeader = response.getFirstHeader(LoadReport.HEADER_NAME);
+    if (loadHeader != null) {
+      load = LoadReport.parseHeader(loadHeader.getValue());
+      loadReportedAtNanos = System.nanoTime();
     }
   }
 
@@ -134,20 +234,14 @@ final class S3Endpoint {
   /** Runs {@code probe} in the background, unless one is running. */
   void startProbe(Runnable probe) {
     if (isProbing.compareAndSet(false, true)) {
-      Thread thread =
-          new Thread(
-              () -> {
-                try {
-                  probe.run();
-                } catch (StagewriteException e) {
-                  recordFailure();
-                } finally {
-                  isProbing.set(false);
-                }
-              },
-              "s3-probe");
-      thread.setDaemon(true);
-      thread.start();
+      PROBE_EXECUTOR.execute(
+          () -> {
+            try {
+              runProbe(probe);
+            } finally {
+              isProbing.set(false);
+            }
+          });
     }
   }
 

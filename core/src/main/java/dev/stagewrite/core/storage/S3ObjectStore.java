@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.apache.hc.core5.http.Header;
@@ -216,6 +217,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return transport
         .findPlacement(location.getBucket())
         .isBalanced(PlacementHint.computeKeyHash(location), ordinal);
+  }
+
+  @Override
+  public Location selectLocation(
+      Location preferred, Supplier<Location> alternatives, long sizeBytes) {
+    return transport.selectLocation(preferred, alternatives, sizeBytes);
   }
 
   @Override

@@ -2,8 +2,6 @@ package dev.stagewrite.core.storage;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.storage.EndpointSelector.Candidate;
-import dev.stagewrite.core.storage.PlacementHint.Role;
 import dev.stagewrite.core.storage.S3Call.ResponseReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +12,6 @@ import java.security.cert.CertificateException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.core5.http.ClassicHttpResponse;
@@ -48,15 +46,6 @@ final class S3Transport implements AutoCloseable {
   /** This many refused certificates mean that the client trusts the wrong authority. */
   private static final int UNTRUSTED_ENDPOINT_LIMIT = 8;
 
-  /** A HEAD request costs little beside an upload of this size. */
-  private static final long MINIMUM_PREFLIGHT_BYTES = 16 << 20;
-
-  /** The last of three replicas needs no preflight request. */
-  private static final int MAXIMUM_PREFLIGHT_COUNT = 2;
-
-  /** Ranks a repairing node after every equal one, however many requests those have. */
-  private static final int REPAIRING_REQUEST_COUNT = 1 << 20;
-
   /** A call that an overloaded store keeps refusing gets up to this many further retry timeouts. */
   private static final int OVERLOAD_EXTENSION_COUNT = 14;
 
@@ -75,19 +64,30 @@ final class S3Transport implements AutoCloseable {
     @Nullable StagewriteException lastFailure;
     int failureCount;
     int timeoutCount;
+    final S3Router.History history = new S3Router.History();
+  }
+
+  /** An attempt was cancelled, so that the call starts again at another replica. */
+  private static final class SlowTransferException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
   }
 
   private final S3Settings settings;
   private final Clock clock;
   private final RetryPolicy retryPolicy;
   private final Map<String, List<S3Endpoint>> endpointsByBucket = new ConcurrentHashMap<>();
-  private final EndpointSelector selector = new EndpointSelector(System::nanoTime);
+  private final S3Router router;
   private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
   private final RecentLatency recentLatency = new RecentLatency(System::nanoTime);
 
   S3Transport(S3Settings settings, Clock clock) {
     this.settings = settings;
     this.clock = clock;
+    router =
+        new S3Router(
+            settings.endpoints().size(),
+            this::startProbe,
+            (endpoint, location) -> sendProbe(endpoint, S3Call.ofBucket("HEAD", location)));
     retryPolicy = RetryPolicy.ofTimeout(settings.retryTimeout());
   }
 
@@ -96,8 +96,7 @@ final class S3Transport implements AutoCloseable {
    * statuses.
    */
   <T> Optional<T> sendCall(S3Call call, ResponseReader<T> reader) {
-    List<S3Endpoint> endpoints =
-        endpointsByBucket.computeIfAbsent(call.location.getBucket(), this::createEndpoints);
+    List<S3Endpoint> endpoints = getEndpoints(call.location);
     Attempts attempts = new Attempts();
     call.expectsContinue = call.writtenBytes >= MINIMUM_ANNOUNCED_BYTES;
     return retryPolicy.retryOn(
@@ -113,15 +112,34 @@ final class S3Transport implements AutoCloseable {
               && !retryBudget.acquireRetry()) {
             throw failure;
           }
-          return sendPacedAttempt(chooseCheckedEndpoint(endpoints, call), call, reader, attempts);
+          while (true) {
+            S3Endpoint endpoint = router.chooseCheckedEndpoint(endpoints, call, attempts.history);
+            try {
+              return sendPacedAttempt(endpoint, call, reader, attempts);
+            } catch (SlowTransferException e) {
+              LOGGER.debug("{} leaves the slow endpoint {}", call, endpoint.host);
+              attempts.history.busyEndpoint = endpoint;
+              attempts.history.moveCount++;
+            }
+          }
         });
+  }
+
+  private List<S3Endpoint> getEndpoints(Location location) {
+    return endpointsByBucket.computeIfAbsent(location.getBucket(), this::createEndpoints);
+  }
+
+  /** As {@link ObjectStore#selectLocation}. */
+  Location selectLocation(Location preferred, Supplier<Location> alternatives, long sizeBytes) {
+    return router.balancer.selectLocation(
+        getEndpoints(preferred), preferred, alternatives, sizeBytes);
   }
 
   private static boolean isRefusal(StagewriteException failure) {
     return failure instanceof OverloadException overload && overload.isRefusal;
   }
 
-  private static boolean hasLargeBody(S3Call call) {
+  static boolean hasLargeBody(S3Call call) {
     return call.payload != null && call.writtenBytes > MAXIMUM_UNPACED_BYTES;
   }
 
@@ -156,6 +174,9 @@ final class S3Transport implements AutoCloseable {
       return result;
     } catch (StagewriteException e) {
       attempts.lastFailure = e;
+      if (e instanceof OverloadException) {
+        attempts.history.busyEndpoint = endpoint;
+      }
       if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
         boolean wasPaced =
             e instanceof OverloadException && !endpoint.pacer.recordRefusal(startNanos);
@@ -200,93 +221,19 @@ final class S3Transport implements AutoCloseable {
         .orElse(PlacementHint.ABSENT);
   }
 
-  /**
-   * The node that receives an upload forwards it to the other replicas, so it is the one replica
-   * that the upload cannot leave behind. A large upload therefore first asks whether that node is
-   * repairing (journal/slow-store-nodes.md).
-   */
-  private S3Endpoint chooseCheckedEndpoint(List<S3Endpoint> endpoints, S3Call call) {
-    S3Endpoint endpoint = chooseEndpoint(endpoints, call);
-    if (endpoints.size() == 1
-        || !isReplicatedUpload(call)
-        || call.writtenBytes < MINIMUM_PREFLIGHT_BYTES) {
-      return endpoint;
-    }
-    for (int count = 0; count < MAXIMUM_PREFLIGHT_COUNT && !endpoint.hasRecentReport(); count++) {
-      try {
-        sendProbe(endpoint, call.location);
-        if (!endpoint.isRepairing()) {
-          break;
-        }
-      } catch (StagewriteException e) {
-        // The upload itself reports what fails at every endpoint.
-        endpoint.recordFailure();
-      }
-      endpoint = chooseEndpoint(endpoints, call);
-    }
-    return endpoint;
-  }
-
-  private static boolean isReplicatedUpload(S3Call call) {
-    return call.method.equals("PUT")
-        && call.writtenBytes > BUFFER_BYTES
-        && !call.key.endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
-  }
-
-  private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, S3Call call) {
-    if (endpoints.size() == 1) {
-      return endpoints.get(0);
-    }
-    // Multipart uploads and their parts are not stored under the key of the object.
-    boolean hasPlacement = !call.key.isEmpty() && call.parameters.isEmpty();
-    // Any replica transfers a body equally well, but a single copy is written and read at the
-    // leader.
-    // Other requests batch best there.
-    boolean mayTransferBody =
-        (call.method.equals("GET") || call.writtenBytes > BUFFER_BYTES)
-            && !call.key.endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
-    int keyHash = PlacementHint.computeKeyHash(call.location);
-    List<Candidate> candidates = new ArrayList<>(endpoints.size());
-    for (S3Endpoint endpoint : endpoints) {
-      Role role = hasPlacement ? endpoint.getPlacement().getRole(keyHash) : Role.REPLICA;
-      long latencyNanos = endpoint.getLatencyNanos();
-      // A faster follower would send the same body over the slow leader's link once more.
-      boolean ignoresSlowness =
-          role == Role.LEADER
-              && !mayTransferBody
-              && hasLargeBody(call)
-              && latencyNanos < EndpointSelector.FAILURE_LATENCY_NANOS;
-      candidates.add(
-          new Candidate(
-              role == Role.LEADER && mayTransferBody ? Role.REPLICA : role,
-              ignoresSlowness ? 0 : latencyNanos,
-              endpoint.activeRequestCount.get()
-                  + (endpoint.isRepairing() && isReplicatedUpload(call)
-                      ? REPAIRING_REQUEST_COUNT
-                      : 0)));
-    }
-    return endpoints.get(
-        selector.selectEndpoint(
-            candidates, index -> startProbe(endpoints.get(index), call.location)));
-  }
-
   private void startProbe(S3Endpoint endpoint, Location location) {
     if (!location.getKey().isEmpty()) {
-      endpoint.startProbe(() -> sendProbe(endpoint, location));
+      endpoint.startProbe(() -> sendProbe(endpoint, S3Call.ofObject("HEAD", location)));
     }
   }
 
-  private void sendProbe(S3Endpoint endpoint, Location location) {
+  private void sendProbe(S3Endpoint endpoint, S3Call call) {
     // A failure makes all requests avoid the endpoint, so a probe has the doubled timeout.
     Attempts attempts = new Attempts();
     attempts.timeoutCount = 2;
     try {
       sendAttempt(
-          endpoint,
-          S3Call.ofObject("HEAD", location).expectStatuses(403, 404),
-          (response, body) -> true,
-          attempts,
-          null);
+          endpoint, call.expectStatuses(403, 404), (response, body) -> true, attempts, null);
     } catch (OverloadException e) {
       LOGGER.debug("{} has refused a probe, so it works", endpoint.host);
     }
@@ -313,22 +260,11 @@ final class S3Transport implements AutoCloseable {
     long startNanos = System.nanoTime();
     endpoint.activeRequestCount.incrementAndGet();
     StallTimer timer = new StallTimer(System::nanoTime, request, timeout, liveness);
+    TransferMonitor monitor =
+        router.createMonitor(getEndpoints(call.location), call, attempts.history);
+    timer.setMonitor(monitor);
     try (timer) {
-      Payload payload = call.payload;
-      if (payload != null) {
-        if (call.expectsContinue) {
-          request.addHeader(HttpHeaders.EXPECT, HeaderElements.CONTINUE);
-        }
-        request.setEntity(
-            new EntityTemplate(
-                payload.getSizeBytes(),
-                null,
-                null,
-                output -> {
-                  writePayload(payload, output, timer);
-                  timer.restartTimeout(call.writtenBytes);
-                }));
-      }
+      attachPayload(request, call, timer);
       return endpoint.client.execute(
           endpoint.host,
           request,
@@ -351,6 +287,9 @@ final class S3Transport implements AutoCloseable {
       }
       if (Thread.currentThread().isInterrupted()) {
         throw new StagewriteException(ErrorCode.FAILURE, call + " was interrupted", e);
+      }
+      if (monitor != null && monitor.isAbandoned()) {
+        throw new SlowTransferException();
       }
       if (request.isCancelled()) {
         attempts.timeoutCount++;
@@ -393,10 +332,30 @@ final class S3Transport implements AutoCloseable {
           e);
     } finally {
       endpoint.activeRequestCount.decrementAndGet();
+      router.recordTransfer(endpoint, call, attempts.history, monitor);
     }
   }
 
-  private static boolean isLargeTransfer(S3Call call) {
+  private static void attachPayload(HttpUriRequestBase request, S3Call call, StallTimer timer) {
+    Payload payload = call.payload;
+    if (payload == null) {
+      return;
+    }
+    if (call.expectsContinue) {
+      request.addHeader(HttpHeaders.EXPECT, HeaderElements.CONTINUE);
+    }
+    request.setEntity(
+        new EntityTemplate(
+            payload.getSizeBytes(),
+            null,
+            null,
+            output -> {
+              writePayload(payload, output, timer);
+              timer.restartTimeout(call.writtenBytes);
+            }));
+  }
+
+  static boolean isLargeTransfer(S3Call call) {
     return !call.method.equals("POST") && call.writtenBytes + call.readBytes > BUFFER_BYTES;
   }
 
@@ -410,7 +369,11 @@ final class S3Transport implements AutoCloseable {
 
   private void recordResponse(
       S3Endpoint endpoint, S3Call call, ClassicHttpResponse response, long latencyNanos) {
+    boolean isFirstHint = endpoint.getPlacement().groupCount() == 0;
     endpoint.recordPlacement(response);
+    if (isFirstHint) {
+      S3Router.predictPlacements(getEndpoints(call.location), endpoint);
+    }
     // A failed replica would be replaced by a node that forwards to the same replicas.
     boolean isRefusal = response.containsHeader(S3Endpoint.OVERLOADED_HEADER);
     if (response.getCode() >= 500 && !isRefusal) {

@@ -80,8 +80,8 @@ public final class ScopedStore extends InterceptingObjectStore {
   }
 
   @Override
-  public boolean isBalancedLocation(Location location, long ordinal) {
-    return base.isBalancedLocation(location, ordinal);
+  protected ObjectStore findPlacementStore(Location location) {
+    return base;
   }
 
   private void checkAccess(Location location, boolean isWrite) {

@@ -66,6 +66,7 @@ final class StallTimer implements AutoCloseable {
   private final long timeoutNanos;
   private volatile long deadlineNanos;
   private volatile boolean isSuspended;
+  private volatile @Nullable TransferMonitor monitor;
   private long bytesSinceExtension;
 
   StallTimer(
@@ -79,7 +80,16 @@ final class StallTimer implements AutoCloseable {
     ACTIVE_TIMERS.add(this);
   }
 
+  /** Also cancels the attempt when {@code transferMonitor} abandons it. */
+  void setMonitor(@Nullable TransferMonitor transferMonitor) {
+    monitor = transferMonitor;
+  }
+
   void recordProgress(int sizeBytes) {
+    TransferMonitor current = monitor;
+    if (current != null && sizeBytes > 0) {
+      current.recordProgress(sizeBytes);
+    }
     bytesSinceExtension += sizeBytes;
     if (bytesSinceExtension >= MINIMUM_BYTES_PER_TIMEOUT) {
       bytesSinceExtension = 0;
@@ -137,7 +147,10 @@ final class StallTimer implements AutoCloseable {
 
   synchronized void cancelIfStalled() {
     long nowNanos = nanoClock.getAsLong();
-    if (owner.isInterrupted() || (!isSuspended && checkStall(nowNanos))) {
+    TransferMonitor current = monitor;
+    if (owner.isInterrupted()
+        || (!isSuspended
+            && (checkStall(nowNanos) || (current != null && current.abandonIfSlow())))) {
       stalledMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - progressedAtNanos);
       request.cancel();
     }

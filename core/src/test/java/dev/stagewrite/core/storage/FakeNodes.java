@@ -10,7 +10,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Loopback servers that answer a client with a status and headers. */
 final class FakeNodes implements AutoCloseable {
@@ -19,9 +23,33 @@ final class FakeNodes implements AutoCloseable {
     int serveRequest(int nodeIndex, HttpExchange exchange);
   }
 
+  interface StreamingResponder {
+    /** Reads the request body and sends the whole response. */
+    void serveRequest(int nodeIndex, HttpExchange exchange) throws IOException;
+  }
+
+  private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<HttpServer> servers = new ArrayList<>();
 
   void startNodes(int nodeCount, Responder responder) throws IOException {
+    startStreamingNodes(
+        nodeCount,
+        (nodeIndex, exchange) -> {
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          exchange.getResponseHeaders().add("ETag", "\"etag\"");
+          exchange.sendResponseHeaders(responder.serveRequest(nodeIndex, exchange), -1);
+        },
+        null);
+  }
+
+  /** Starts nodes that serve requests concurrently. */
+  void startStreamingNodes(int nodeCount, StreamingResponder responder) throws IOException {
+    startStreamingNodes(nodeCount, responder, executor);
+  }
+
+  private void startStreamingNodes(
+      int nodeCount, StreamingResponder responder, @Nullable Executor requestExecutor)
+      throws IOException {
     for (int index = 0; index < nodeCount; index++) {
       int nodeIndex = index;
       HttpServer server =
@@ -30,11 +58,10 @@ final class FakeNodes implements AutoCloseable {
           "/",
           exchange -> {
             try (exchange) {
-              exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-              exchange.getResponseHeaders().add("ETag", "\"etag\"");
-              exchange.sendResponseHeaders(responder.serveRequest(nodeIndex, exchange), -1);
+              responder.serveRequest(nodeIndex, exchange);
             }
           });
+      server.setExecutor(requestExecutor);
       server.start();
       servers.add(server);
     }
@@ -57,5 +84,6 @@ final class FakeNodes implements AutoCloseable {
   @Override
   public void close() {
     servers.forEach(server -> server.stop(0));
+    executor.shutdownNow();
   }
 }

@@ -36,7 +36,8 @@ class RepairingNodeTest {
   }
 
   private void putObject(Payload payload) {
-    try (S3ObjectStore store = nodes.createClient(Map.of())) {
+    try (S3ObjectStore store =
+        nodes.createClient(Map.of("STAGEWRITE_S3_STALL_TIMEOUT_MS", "60000"))) {
       store.putObject(Location.parse("s3://bucket/key"), payload, WriteCondition.NONE);
     }
   }

@@ -110,6 +110,18 @@ public interface KeyValueStore extends AutoCloseable {
   record Placement(
       int groupCount, List<Integer> heldGroups, List<Integer> ledGroups, boolean isRepairing) {}
 
+  /**
+   * The large uploads that this node receives.
+   *
+   * @param incomingBytes what it has yet to receive, including the bodies that it must repair
+   * @param outgoingBytes what it has yet to forward
+   * @param bytesPerSecond the recent rate of one upload, or 0 if it is unknown
+   */
+  record UploadLoad(long incomingBytes, long outgoingBytes, long bytesPerSecond) {}
+
+  /** Returns this node's load at once. */
+  UploadLoad getUploadLoad();
+
   /** Returns this node's share of the keys at once. */
   Placement getPlacement();
 

@@ -24,4 +24,5 @@ public record BodyEnvironment(
     RequestLimiter downloadLimiter,
     SegmentLimiter segmentLimiter,
     Semaphore directReadPermits,
-    RepairActivity repairActivity) {}
+    RepairActivity repairActivity,
+    ArrivalMonitor arrivalMonitor) {}

@@ -10,7 +10,7 @@ import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -126,19 +126,25 @@ final class BodyRepairer {
   void repairBodies(GroupState state) throws InterruptedException {
     scanBodies(state);
     files.getUnreadableBodies().forEach(this::addBody);
-    List<Callable<Object>> copies = new ArrayList<>();
+    Map<BodyId, Callable<Object>> copies = new LinkedHashMap<>();
     checks.forEach(
         (body, check) -> {
           if (System.nanoTime() - check.dueAtNanos() < 0 || isExpected(body, check)) {
             return;
           }
           if (needsCopy(state, body)) {
-            copies.add(Executors.callable(() -> repairBody(state, body, check)));
+            copies.put(body, Executors.callable(() -> repairBody(state, body, check)));
           } else {
             forgetBody(body);
           }
         });
-    copyExecutor.invokeAll(copies);
+    long sizeBytes = copies.keySet().stream().mapToLong(BodyId::sizeBytes).sum();
+    environment.repairActivity().addPendingBytes(sizeBytes);
+    try {
+      copyExecutor.invokeAll(copies.values());
+    } finally {
+      environment.repairActivity().addPendingBytes(-sizeBytes);
+    }
   }
 
   /** Examines one page of bodies. It continues during a full scan, and while files are missing. */

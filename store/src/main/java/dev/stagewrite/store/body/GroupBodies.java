@@ -125,14 +125,28 @@ public final class GroupBodies {
           member,
           member == environment.topology().nodeIndex()
               ? createLocalSink(body, hints)
-              : new RemoteSink(environment.client(), member, groupIndex, body, hints));
+              : environment
+                  .arrivalMonitor()
+                  .monitorSink(
+                      new RemoteSink(environment.client(), member, groupIndex, body, hints),
+                      body.sizeBytes(),
+                      /* isLocal= */ false));
     }
     return new BodyUpload(environment, body, sinks, slowNodes, hints.cachePolicy());
   }
 
   private BodySink createLocalSink(BodyId body, WriteHints hints) {
-    return new LocalSink(
-        environment.writeQueue(), environment.directory(), requireNonNull(files), body, hints);
+    return environment
+        .arrivalMonitor()
+        .monitorSink(
+            new LocalSink(
+                environment.writeQueue(),
+                environment.directory(),
+                requireNonNull(files),
+                body,
+                hints),
+            body.sizeBytes(),
+            /* isLocal= */ true);
   }
 
   /** Stores the file that another node's upload sends, and completes when it is durable. */

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.body;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Remembers whether this node has just copied bodies from its peers. It is then slower than they
@@ -11,6 +12,17 @@ public final class RepairActivity {
   private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private volatile long copiedAtNanos = System.nanoTime() - MEMORY_NANOS;
+
+  private final AtomicLong pendingBytes = new AtomicLong();
+
+  void addPendingBytes(long incrementBytes) {
+    pendingBytes.addAndGet(incrementBytes);
+  }
+
+  /** Returns the size of the bodies in the running rounds of copies. */
+  public long getPendingBytes() {
+    return pendingBytes.get();
+  }
 
   void recordCopy() {
     copiedAtNanos = System.nanoTime();

@@ -9,6 +9,7 @@ import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore;
 import dev.stagewrite.store.backend.Listing;
 import dev.stagewrite.store.backend.WriteHints;
+import dev.stagewrite.store.body.ArrivalMonitor;
 import dev.stagewrite.store.body.BodyEnvironment;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
@@ -75,6 +76,7 @@ public final class ReplicatedStore implements KeyValueStore {
   private final Vertx vertx;
   private final WriteQueue writeQueue = new WriteQueue(WRITE_THREAD_COUNT);
   private final RepairActivity repairActivity = new RepairActivity();
+  private final ArrivalMonitor arrivalMonitor = new ArrivalMonitor(System::nanoTime);
   private final Vertx raftVertx = EventLoops.createVertx(1);
   private final Map<Integer, LocalGroup> localGroups = new ConcurrentHashMap<>();
   private final List<GroupClient> groupClients = new ArrayList<>();
@@ -155,7 +157,8 @@ public final class ReplicatedStore implements KeyValueStore {
             RequestLimiter.limitDownloads(DescriptorBudget.PEER_DOWNLOADS),
             new SegmentLimiter(),
             new Semaphore((int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DIRECT_READ)),
-            repairActivity);
+            repairActivity,
+            arrivalMonitor);
     // A client for each event loop keeps its connections on that event loop.
     List<PeerClient> clients =
         contexts.stream()
@@ -208,6 +211,11 @@ public final class ReplicatedStore implements KeyValueStore {
             Failures.createUnavailable(
                 "node " + topology.nodeIndex() + " has not opened group " + groupIndex))
         : group.serveRequest(operation, argument, request);
+  }
+
+  @Override
+  public UploadLoad getUploadLoad() {
+    return arrivalMonitor.getLoad(repairActivity.getPendingBytes());
   }
 
   @Override

@@ -164,9 +164,18 @@ final class S3Handler implements Handler<HttpServerRequest> {
       case CREATE_BUCKET -> buckets.createBucket(request.getBucket());
       case DELETE_BUCKET -> buckets.deleteBucket(request.getBucket());
       case HEAD_BUCKET -> {
+        KeyValueStore.UploadLoad load = store.getUploadLoad();
         request
             .getResponse()
             .putHeader("x-amz-bucket-region", "us-east-1")
+            .putHeader(
+                "x-stagewrite-load",
+                "v1 in="
+                    + load.incomingBytes()
+                    + " out="
+                    + load.outgoingBytes()
+                    + " rate="
+                    + load.bytesPerSecond())
             .putHeader(
                 "x-stagewrite-listing-staleness-ms",
                 Integer.toString(faults.getSettings().listingStalenessMillis()));

@@ -53,6 +53,11 @@ final class InMemoryKeyValueStore implements KeyValueStore {
   }
 
   @Override
+  public UploadLoad getUploadLoad() {
+    return new UploadLoad(0, 0, 0);
+  }
+
+  @Override
   public Placement getPlacement() {
     return new Placement(1, List.of(0), List.of(0), false);
   }
