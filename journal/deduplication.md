@@ -47,3 +47,11 @@ That query's keys are too large a part of its rows for a key exchange. Its `arg_
 The rejected plan above, which ranks only repeated keys, wins on the rows of one pass: 63 to 76 ms against 97 to 111 for 680,000 rows on one thread.
 The second stage uses it, but gains far less: it computed for 11.0 to 15.7 s against 13.9 to 14.8, and the job took 10.2 s against 10.1. Two thirds of the job
 are now the third stage, which decodes and encodes Parquet.
+
+## Removing the salt
+
+A scan of more than eight batches for each slot still got the salt, which is older than [the plan for hot keys](hot-keys.md). A dry run of 1 TB on 600 slots showed it:
+the first scan sorted a split on every worker, hashed two keys in DuckDB and could not read its file directly. 308 GB on 256 slots stay below that count, so no large profile had it.
+
+The planner no longer adds a salt. Workers still accept one, for the open jobs of release 0.4.0. With 2 GB of `benchmarks/large/surcharges.sql` in 48 batches on 4 slots,
+the first scan computed for 5.3 s in place of 8.6 s, and the ranking for 3.3 s in place of 4.1 s (one warm run each, on a loaded machine).

@@ -11,6 +11,7 @@ import dev.stagewrite.engine.ScratchSpace;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.exchange.block.BlockFile;
 import dev.stagewrite.exchange.block.BlockScanFunction;
+import dev.stagewrite.exchange.block.RepeatedRows;
 import dev.stagewrite.exchange.block.RowType;
 import dev.stagewrite.exchange.block.SortedRows;
 import dev.stagewrite.plan.BatchDescription;
@@ -280,6 +281,28 @@ class BlockRoundTripTest {
         .isEqualTo(
             computeDigest("FROM (" + descending + ") ORDER BY i", Reproducibility.SAME_ORDER))
         .isNotEqualTo(computeDigest(descending, Reproducibility.SAME_ORDER));
+  }
+
+  /** A stored plan of release 0.4.0 can have a salt. */
+  @Test
+  void repeatedRowsIncludeUniqueKeysThatHaveASalt() throws IOException {
+    String sql = "SELECT i % 4900 AS i, (i % 7 = 0)::BIGINT * i AS v FROM range(5000) t(i)";
+    ExchangeSink sink = createSink(sql, 1);
+    BlockScanFunction function = new BlockScanFunction(engine, 99);
+    try (RowType rowType = new RowType(engine, sink.columns());
+        RepeatedRows rows = new RepeatedRows(rowType, 1, 100_000_000)) {
+      BlockFile file = writeFile(sql, sink, rowType);
+      assertThat(rows.loadRows(file, 0)).isTrue();
+      List<String> expected = listRows(sql, "FROM r WHERE i < 100 OR v > 0");
+      function.runWithHeapRows(
+          rowType,
+          file,
+          rows,
+          () ->
+              assertThat(listRows(function.formatSelect(), "FROM r"))
+                  .containsAll(expected)
+                  .hasSizeLessThan(2500));
+    }
   }
 
   private String computeDigest(String sql, Reproducibility reproducibility) {

@@ -19,20 +19,16 @@ import dev.stagewrite.sql.relation.JoinKey;
 import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.Project;
-import dev.stagewrite.sql.relation.Relation;
-import dev.stagewrite.sql.relation.SetOperation;
 import dev.stagewrite.sql.relation.SortKey;
 import dev.stagewrite.sql.relation.Window;
 import dev.stagewrite.sql.relation.WindowCall;
 import dev.stagewrite.sql.syntax.OrderKey;
-import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,7 +152,7 @@ final class DeduplicationPlanner {
     PositionCheck check = new PositionCheck(window.keys(), factory.createColumn());
     Subplan returned =
         positions.returnPositions(
-            exchangeAndRank(window, keys, number, keepsMostRows)
+            exchangeAndRank(window, keys, keepsMostRows)
                 .selectColumns(
                     List.of(splitId, number),
                     Map.of(check.fingerprintColumn(), check.computeFingerprint())),
@@ -169,72 +165,17 @@ final class DeduplicationPlanner {
 
   /**
    * Exchanges {@code keys}, and returns the rows of rank 1, or with {@code selectsOutranked} the
-   * others.
+   * others. The plan for hot keys divides a frequent key.
    */
-  private Subplan exchangeAndRank(
-      Window window, Subplan keys, String number, boolean selectsOutranked) {
-    if (!exchanges.isReductionUseful(keys, window.keys())) {
-      Subplan exchanged = exchanges.partitionRows(keys, window.keys());
-      if (selectsOutranked) {
-        allowDroppingUniqueKeys(exchanged, window, null);
-      }
-      return exchanged.withRoot(filterExchangedByRank(window, exchanged.root(), selectsOutranked));
-    }
-    // A row that is outranked in its own split gets a salt above 0, which spreads a frequent key.
-    String salt = factory.createColumn();
-    List<String> columns = keys.root().listColumns();
-    Subplan salted =
-        keys.addOperator(breakTies(window, number))
-            .selectColumns(
-                columns,
-                Map.of(
-                    salt,
-                    Expression.of(
-                        "CASE WHEN %s > 1 THEN %s ELSE 0 END",
-                        Expression.ofColumn(getRankColumn(window)), Expression.ofColumn(number))));
-    Subplan exchanged =
-        exchanges.exchangeReducedRows(
-            keys,
-            salted,
-            Operator.mergeColumns(window.keys(), List.of(salt)),
-            new Project(keys.root(), columns, Map.of(salt, Expression.of("CAST(0 AS BIGINT)"))));
+  private Subplan exchangeAndRank(Window window, Subplan keys, boolean selectsOutranked) {
+    Subplan exchanged = exchanges.partitionRows(keys, window.keys());
     if (selectsOutranked) {
-      allowDroppingUniqueKeys(exchanged, window, salt);
+      Source.StageResult source = (Source.StageResult) exchanged.sources().get(0);
+      source
+          .producer()
+          .setRepeatedKeys(new RepeatedKeys(source.viewName(), window.keys(), null, Map.of()));
     }
-    Operator ranked =
-        filterExchangedByRank(
-            window, filterRows(exchanged.root(), "%s = 0", salt), selectsOutranked);
-    return exchanged.withRoot(
-        selectsOutranked
-            ? new SetOperation(
-                "UNION ALL",
-                Stream.of(ranked, filterRows(exchanged.root(), "%s > 0", salt))
-                    .map(branch -> new Relation(branch, columns, List.of()))
-                    .toList(),
-                columns)
-            : ranked);
-  }
-
-  /** Makes all attempts of a batch rank its rows alike, so that its output needs only one copy. */
-  private Window breakTies(Window window, String number) {
-    WindowCall rank = getRankCall(window);
-    if (!rank.call().hasName("row_number")) {
-      return window;
-    }
-    Call call = rank.appendOrder(List.of(new SortKey(number, false, false))).call();
-    return new Window(
-        window.input(),
-        window.keys(),
-        Map.of(getRankColumn(window), factory.createExpression(call)),
-        window.inputOrder());
-  }
-
-  private static void allowDroppingUniqueKeys(
-      Subplan exchanged, Window window, @Nullable String salt) {
-    Source.StageResult source = (Source.StageResult) exchanged.sources().get(0);
-    source
-        .producer()
-        .setRepeatedKeys(new RepeatedKeys(source.viewName(), window.keys(), salt, Map.of()));
+    return exchanged.withRoot(filterExchangedByRank(window, exchanged.root(), selectsOutranked));
   }
 
   private Operator filterExchangedByRank(Window window, Operator rows, boolean selectsOutranked) {

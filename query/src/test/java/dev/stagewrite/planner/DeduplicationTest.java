@@ -113,11 +113,11 @@ class DeduplicationTest {
         "FROM many_files QUALIFY rank() OVER (PARTITION BY k ORDER BY revision) = 1",
         "SELECT k, revision, length(payload) FROM many_files QUALIFY row_number() OVER (PARTITION BY k ORDER BY revision) = 1"
       })
-  void batchesOfALargeJobMayRankTheirOwnRowsFirst(String sql) {
+  void batchesOfALargeJobDoNotSortTheirSplits(String sql) {
     QueryPlan plan = fixture.runAndCompare(fixture.createRequest(sql), 3);
     assertThat(exchangesPositions(plan)).isTrue();
-    assertThat(plan.stages().get(0).hints().unreducedSql()).isNotNull();
-    assertThat(plan.stages().get(0).reproducibility()).isEqualTo(Reproducibility.SAME_ROWS);
+    assertThat(plan.stages().get(0).sql()).doesNotContain("PARTITION BY");
+    assertThat(plan.stages().get(0).reproducibility()).isEqualTo(Reproducibility.SAME_ORDER);
   }
 
   @ParameterizedTest
