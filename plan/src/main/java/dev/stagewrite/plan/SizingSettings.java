@@ -22,6 +22,12 @@ public record SizingSettings(
   /** The system property from which a planner takes {@code sizeScale}. */
   public static final String SIZE_SCALE_PROPERTY = "stagewrite.size-scale";
 
+  /**
+   * The system property with the size from which an exchange is merged, for measurements. Unlike
+   * {@code sizeScale}, it leaves the batches their usual sizes.
+   */
+  public static final String MERGE_THRESHOLD_PROPERTY = "stagewrite.merge-threshold-bytes";
+
   /** Gives a {@code sizeScale} of 1 to a plan of format version 2, which has none. */
   @JsonCreator
   public SizingSettings {

@@ -10,6 +10,7 @@ import dev.stagewrite.exchange.IndexAccess;
 import dev.stagewrite.executor.BatchRunner;
 import dev.stagewrite.executor.JobRunner;
 import dev.stagewrite.plan.ExchangeRange;
+import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.MergeRanges;
 import dev.stagewrite.plan.QueryPlan;
@@ -41,7 +42,8 @@ class MergedExchangeTest extends QueryTestBase {
       """;
 
   @AfterEach
-  void clearSizeScale() {
+  void clearSizingProperties() {
+    System.clearProperty(SizingSettings.MERGE_THRESHOLD_PROPERTY);
     System.clearProperty(SizingSettings.SIZE_SCALE_PROPERTY);
   }
 
@@ -164,6 +166,27 @@ class MergedExchangeTest extends QueryTestBase {
     assertThat(listMergeStages(job))
         .singleElement()
         .matches(stage -> countBatches(job, stage) == 0);
+  }
+
+  @Test
+  void exchangeByTablePartitionHasThePartitionsOfADirectOne() {
+    addInputs(30_000, 6);
+    QueryRequest request =
+        fixture
+            .createRequest("SELECT id, v % 8 AS day FROM events")
+            .withPartitionBy(List.of("day"));
+    int directCount = countFirstPartitions(openJob(request, 1));
+    System.setProperty(SizingSettings.MERGE_THRESHOLD_PROPERTY, "1");
+    Job job =
+        openJob(fixture.createRequest(request.sql()).withPartitionBy(request.partitionBy()), 1);
+
+    assertThat(listMergeStages(job)).hasSize(1);
+    assertThat(countFirstPartitions(job)).isEqualTo(directCount);
+  }
+
+  private static int countFirstPartitions(Job job) {
+    JobRunner.resolveBatches(job, 0);
+    return ((ExchangeSink) new JobStages(job).readDecision(0).plan().sink()).partitionCount();
   }
 
   @Test

@@ -126,6 +126,18 @@ public record ExchangeSizer(SizingSettings settings, int maximumBatchCount) {
   }
 
   /**
+   * Returns the number of merge batches for {@code sizeBytes}. A large requested size does not
+   * apply, because a slot needs several batches to overlap fetches and uploads.
+   */
+  int chooseMergeCount(long sizeBytes) {
+    SizingSettings defaults =
+        new SizingSettings(settings.slotCount(), null, settings.broadcastLimitBytes());
+    return Math.max(
+        chooseUnconstrainedCount(sizeBytes),
+        new ExchangeSizer(defaults, maximumBatchCount).chooseUnconstrainedCount(sizeBytes));
+  }
+
+  /**
    * Returns the number of batches for rows of which each batch must make {@code readCount} reads.
    */
   int chooseBatchCount(long storedBytes, long decodedBytes, long readCount) {

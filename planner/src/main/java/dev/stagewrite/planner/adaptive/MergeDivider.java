@@ -12,7 +12,6 @@ import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.StageDecision;
 import dev.stagewrite.plan.StagePlan;
-import dev.stagewrite.plan.TableSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,7 +77,7 @@ final class MergeDivider {
       return StageDecision.of(stage, stageIndex, List.of(), null);
     }
     int readerCount = policy.countReaders(plan, producerStage, getOutputBytes, getScanBatchCount);
-    int batchCount = policy.sizer().chooseUnconstrainedCount(sizeBytes);
+    int batchCount = policy.sizer().chooseMergeCount(sizeBytes);
     int hashRangeCount =
         Math.min(
             sink.partitionCount(),
@@ -107,11 +106,7 @@ final class MergeDivider {
             * Arrays.stream(sizes.partitionBytes()).filter(bytes -> bytes > 0).count();
     // The writers of table partitions divide a large one by its producers, so they read few.
     if (sizes.sumSizeBytes() / segmentCount >= LARGE_READ_BYTES
-        && plan.listConsumers(source.producerStage()).stream()
-            .allMatch(
-                consumer ->
-                    plan.stages().get(consumer).sink() instanceof TableSink table
-                        && table.arrangement() == TableSink.Arrangement.TABLE_PARTITIONS)) {
+        && MergePolicy.feedsTablePartitions(plan, source.producerStage())) {
       return false;
     }
     ExchangeSink sink = output.readSink();

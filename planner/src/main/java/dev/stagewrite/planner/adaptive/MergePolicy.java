@@ -4,6 +4,7 @@ import dev.stagewrite.plan.ExchangeSink;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ReadMode;
+import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.plan.StagePlan;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -64,7 +65,8 @@ record MergePolicy(ExchangeSizer sizer) {
   boolean needsMerge(long sizeBytes, int producerCount, int readerCount) {
     long scaledBytes = sizer.settings().scaleSize(sizeBytes);
     long readCount = sizer.countRequests(producerCount) * readerCount;
-    return scaledBytes >= DURABLE_EXCHANGE_BYTES
+    return scaledBytes
+            >= Long.getLong(SizingSettings.MERGE_THRESHOLD_PROPERTY, DURABLE_EXCHANGE_BYTES)
         || producerCount > MAXIMUM_READ_COUNT
         || (readCount > NEGLIGIBLE_READ_COUNT
             && scaledBytes / readCount < ExchangeSizer.MINIMUM_READ_BYTES);
@@ -76,7 +78,7 @@ record MergePolicy(ExchangeSizer sizer) {
    * producer, and each range of producers one of every reader.
    */
   int chooseHashRangeCount(long sizeBytes, int producerCount, int readerCount) {
-    int batchCount = sizer.chooseUnconstrainedCount(sizeBytes);
+    int batchCount = sizer.chooseMergeCount(sizeBytes);
     return (int)
         Math.max(
             1,
@@ -113,8 +115,13 @@ record MergePolicy(ExchangeSizer sizer) {
             getScanBatchCount);
     return stage.withSink(
         sink.withPartitionCount(
-            chooseCoarseCount(
-                sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount(), readerCount)));
+            chooseCoarseCount(sizes, readerCount, feedsTablePartitions(plan, stageIndex))));
+  }
+
+  /** Such an exchange stays direct at any size while its reads are large. */
+  static boolean feedsTablePartitions(QueryPlan plan, int producerStage) {
+    return plan.listConsumers(producerStage).stream()
+        .allMatch(consumer -> OutputFileSizer.writesTablePartitions(plan.stages().get(consumer)));
   }
 
   /** A split reads its whole partition, so a large BY_SPLIT exchange gets one for each split. */
@@ -144,9 +151,11 @@ record MergePolicy(ExchangeSizer sizer) {
    * output, since the merge stage can divide partitions that turn out too large.
    */
   private int chooseCoarseCount(
-      long inputBytes, long outputBytes, int producerCount, int readerCount) {
+      ProducerSizes sizes, int readerCount, boolean feedsTablePartitions) {
+    long outputBytes = sizes.outputBytes();
+    int producerCount = sizes.batchCount();
     long maximumBytes =
-        Math.max(outputBytes, Math.min(inputBytes, ESTIMATE_ERROR_FACTOR * outputBytes));
+        Math.max(outputBytes, Math.min(sizes.inputBytes(), ESTIMATE_ERROR_FACTOR * outputBytes));
     // The second term keeps the reads of a far larger output than estimated at a tolerable size.
     int coarseCount =
         sizer.roundPartitionCount(
@@ -154,7 +163,7 @@ record MergePolicy(ExchangeSizer sizer) {
                 chooseHashRangeCount(outputBytes, producerCount, readerCount),
                 (long) Math.sqrt(producerCount) / 8),
             MAXIMUM_COARSE_COUNT);
-    return needsMerge(outputBytes / 2, producerCount, 1)
+    return needsMerge(outputBytes / 2, producerCount, 1) && !feedsTablePartitions
         ? coarseCount
         : Math.max(
             coarseCount,
