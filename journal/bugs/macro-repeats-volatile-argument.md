@@ -10,4 +10,8 @@
 No `Let` spans the two sums of `wavg`, and no projection exists above a join, so it collects the pairs with `list` and sums those. That holds each group in
 memory, and applies only if the weight is volatile or the value can be NULL at random, which were the wrong cases.
 
-**Test.** The `macro_arguments` cases of `rewrites.txt`. `MacroArgumentGuardTest` compares the rule's names with DuckDB's catalog, so an upgrade cannot add such a macro unseen.
+The parser does the same to `CASE floor(random() * 2) WHEN 0 ... WHEN 1 ... END`, which was NULL in a quarter of the rows. `simple_cases` recognizes the copies by their
+equal locations, and binds the operand. No later rule edits the body of a `Let`, so branches other than literals and columns are refused.
+`UPDATE`, `MERGE` and stored macros print their expressions before any rule, which loses the locations. That stays open as `update_repeats_case_operand`.
+
+**Test.** The `macro_arguments` and `simple_cases` cases of `rewrites.txt`. `MacroArgumentGuardTest` compares the rule's names with DuckDB's catalog, so an upgrade cannot add such a macro unseen.

@@ -37,6 +37,7 @@ import dev.stagewrite.sql.guard.QueryGuards;
 import dev.stagewrite.sql.guard.QueryRefusals;
 import dev.stagewrite.sql.guard.RangeFrameGuard;
 import dev.stagewrite.sql.guard.RareTypeRefusals;
+import dev.stagewrite.sql.guard.SimpleCaseGuard;
 import dev.stagewrite.sql.guard.StructUnnestRefusals;
 import dev.stagewrite.sql.guard.SubqueryCastGuard;
 import dev.stagewrite.sql.guard.TableGuards;
@@ -71,6 +72,7 @@ public final class RewritePipeline {
       List.of(
           // The parser's defects are visible only in the text that the user wrote.
           ofCheck("parser_refusals", ParserRefusals::checkText),
+          new RewriteRule("simple_cases", SimpleCaseGuard::rewriteQuery),
           new RewriteRule("described_queries", RewritePipeline::rewriteDescribedQueries),
           // DuckDB can bind a chained call to another column, of any type.
           new RewriteRule("chained_calls", ChainedCalls::rewriteQuery, (before, after) -> true),
