@@ -31,10 +31,11 @@ public final class PointerHistory {
 
   /**
    * Refuses a head of release 0.1.0, or a missing one, if the metadata files prove that the pointer
-   * was ahead of it. Pointer records cover every other head, for which this sends no request.
+   * was ahead of it. Pointer records cover every other head, for which this sends no request. A
+   * failed listing is ignored only for a missing head.
    */
   public void checkHead(Optional<TableHead> head) {
-    checkHead(head, /* toleratesOutage= */ true);
+    checkHead(head, /* toleratesOutage= */ head.isEmpty());
   }
 
   /** Like {@link #checkHead}, for cleanup and copies, which must fail if the listing does. */
@@ -56,7 +57,7 @@ public final class PointerHistory {
       if (!toleratesOutage || e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
         throw e;
       }
-      // A job must not depend on listings. Cleanup does, and repeats this check.
+      // A new table must not depend on listings. Cleanup does, and repeats this check.
       LOGGER.warn(
           "table={} was not checked for a lost version pointer: {}",
           table.getLocation(),

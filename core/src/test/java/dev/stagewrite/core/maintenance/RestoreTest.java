@@ -21,6 +21,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.WriterVersion;
 import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestTable;
 import java.io.IOException;
@@ -61,6 +62,44 @@ class RestoreTest {
     new TableRepairer(fixture.table).restorePointer(false);
     new Committer(job).commitJob();
     assertThat(fixture.readRows()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void restoredPointerOfPreviousReleaseIsNotUpdatedWhileListingFails() {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", APPEND, "b");
+    byte[] backup =
+        fixture
+            .table
+            .loadHead()
+            .pointerValue()
+            .replace(WriterVersion.POINTER_SUFFIX, "")
+            .getBytes(UTF_8);
+    fixture.commitJob("third", APPEND, "c");
+    ReleasedFormat.downgradeTable(fixture);
+    Job job = fixture.stageJob("fourth", APPEND, "d");
+    fixture.table.writeFile(pointer, backup);
+    Location metadataPrefix = fixture.table.getLayout().getMetadataPrefix();
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation == Operation.LIST && location.equals(metadataPrefix)) {
+            throw TestTable.createOutage();
+          }
+          return request.get();
+        };
+    VersionManager versions = new VersionManager(fixture.table);
+
+    for (Runnable update :
+        List.<Runnable>of(
+            () -> versions.expireVersions(Duration.ZERO, 1, false),
+            () -> versions.rollBack(1, false),
+            () -> versions.createTag("audit", null, false),
+            () -> fixture.commitJob("fifth", APPEND, "e"),
+            new Committer(job)::commitJob)) {
+      assertFailure(update, ErrorCode.STORE_UNAVAILABLE);
+    }
+
+    assertThat(fixture.store.readObject(pointer)).isEqualTo(backup);
   }
 
   @Test
