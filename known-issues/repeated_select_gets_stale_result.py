@@ -1,4 +1,4 @@
-"""A SELECT that is repeated under its script id gets the result that nobody collected.
+"""Without a submissionId, a repeated SELECT gets the result that nobody collected.
 
 Control: the repetition has a new script id.
 """

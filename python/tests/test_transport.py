@@ -177,3 +177,18 @@ def test_slow_operation_leaves_paused_coordinator(start_server, bound_socket):
     with ThreadPoolExecutor(1) as executor, bound_socket:
         future = executor.submit(client.list_job_ids, QUERY.table)
         assert future.result(timeout=30) == ["job"]
+
+
+def test_each_run_of_a_statement_polls_under_its_own_id(start_server):
+    running, finished = (
+        (200, {"isFinished": value, "isLast": value}) for value in (False, True)
+    )
+    server = start_server(running, finished)
+    client = Client(server.url, "token")
+
+    for _ in range(2):
+        client.run_sql("SELECT 1", "report")
+
+    first, poll, repetition = (path for path, _ in server.requests)
+    assert first == poll != repetition
+    assert first.startswith("/api/v2/sql?submissionId=")

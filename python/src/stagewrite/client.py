@@ -213,9 +213,11 @@ class Client:
         submission: Mapping[str, Any],
         on_progress: Callable[[StatementResult], object] | None,
     ) -> StatementResult:
+        # Without an id, the coordinator would take this call for a poll of an abandoned one.
+        operation = f"sql?submissionId={uuid.uuid4().hex}"
         while True:
             state = self._transport.call_operation(
-                "sql", submission, StatementResult, submission["script"]["jobId"]
+                operation, submission, StatementResult, submission["script"]["jobId"]
             )
             if on_progress is not None:
                 on_progress(state)

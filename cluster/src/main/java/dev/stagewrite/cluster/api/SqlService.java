@@ -12,10 +12,11 @@ public interface SqlService {
 
   /**
    * Runs the statements in order from that of {@code first}, and returns the result of the last, or
-   * throws the first failure. {@code listener} gets every state.
+   * throws the first failure. {@code listener} gets every state. Each call is a new submission,
+   * with a new id.
    */
   default StatementResult runScript(SqlSubmission first, Consumer<StatementResult> listener) {
-    SqlSubmission submission = first;
+    SqlSubmission submission = first.withSubmissionId(JobSubmission.generateSubmissionId());
     while (true) {
       StatementResult state = submitStatement(submission);
       listener.accept(state);

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     affect
  * @param shouldAbortOnFailure whether a failed job is aborted, for a client that never resumes one
  * @param shouldOnlyStage whether a write stops before it changes anything that readers see
+ * @param submissionId a random text that only the polls of one run share. It is a query parameter,
+ *     because a coordinator of release 0.4.0 refuses an unknown property
  */
 public record SqlSubmission(
     SqlRequest script,
@@ -28,7 +31,8 @@ public record SqlSubmission(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean shouldAbortOnFailure,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        boolean shouldOnlyStage) {
+        boolean shouldOnlyStage,
+    @JsonIgnore @Nullable String submissionId) {
 
   /** Refuses a submission without a script. */
   public SqlSubmission {
@@ -42,7 +46,7 @@ public record SqlSubmission(
       boolean shouldRestart,
       int priority,
       @Nullable IncrementalMode incremental) {
-    this(script, statementNumber, shouldRestart, priority, incremental, false, false);
+    this(script, statementNumber, shouldRestart, priority, incremental, false, false, null);
   }
 
   /** Returns the submission of the script's first statement, with default settings. */
@@ -53,17 +57,51 @@ public record SqlSubmission(
   /** Returns a copy whose job is aborted if it fails. */
   public SqlSubmission withAbortOnFailure() {
     return new SqlSubmission(
-        script, statementNumber, shouldRestart, priority, incremental, true, shouldOnlyStage);
+        script,
+        statementNumber,
+        shouldRestart,
+        priority,
+        incremental,
+        true,
+        shouldOnlyStage,
+        submissionId);
   }
 
   /** Returns a copy that only stages a write. This submission then completes it. */
   public SqlSubmission withoutCommit() {
     return new SqlSubmission(
-        script, statementNumber, shouldRestart, priority, incremental, shouldAbortOnFailure, true);
+        script,
+        statementNumber,
+        shouldRestart,
+        priority,
+        incremental,
+        shouldAbortOnFailure,
+        true,
+        submissionId);
+  }
+
+  /** Returns a copy with another {@code submissionId}. */
+  public SqlSubmission withSubmissionId(@Nullable String value) {
+    return new SqlSubmission(
+        script,
+        statementNumber,
+        shouldRestart,
+        priority,
+        incremental,
+        shouldAbortOnFailure,
+        shouldOnlyStage,
+        value);
   }
 
   SqlSubmission withStatementNumber(int value) {
     return new SqlSubmission(
-        script, value, shouldRestart, priority, incremental, shouldAbortOnFailure, shouldOnlyStage);
+        script,
+        value,
+        shouldRestart,
+        priority,
+        incremental,
+        shouldAbortOnFailure,
+        shouldOnlyStage,
+        submissionId);
   }
 }

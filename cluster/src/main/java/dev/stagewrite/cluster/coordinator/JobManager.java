@@ -182,19 +182,21 @@ final class JobManager implements JobService {
     ManagedJob existing = jobs.get(submission.toKey());
     boolean mayAttach =
         existing != null && existing.getState().isActive() && submissions.findJob(key).isEmpty();
-    // A job that is being opened lists or compares its inputs itself.
-    if (existing != null
-        && mayAttach
-        && existing.getState() != LifecycleState.OPENING
-        && !attachmentChecker.awaitComparison(submission, POLL_TIMEOUT)) {
+    // A job that is being opened has no plan to compare, but may already have read its inputs.
+    ManagedJob comparedJob =
+        existing != null && mayAttach && existing.getState() != LifecycleState.OPENING
+            ? existing
+            : null;
+    if (comparedJob != null && !attachmentChecker.awaitComparison(submission, POLL_TIMEOUT)) {
       return JobProgress.ofEmpty(submission.toKey(), JobProgress.Phase.PLANNING, null);
     }
     // Read after the comparison, which skips a job that has ended.
     boolean hasEndedInStore =
         mayAttach && !submission.shouldRestart() && outcomes.hasEnded(submission.toKey());
-    ManagedJob job = findOrStartJob(submission, hasEndedInStore ? existing : null);
+    ManagedJob job = findOrStartJob(submission, comparedJob, hasEndedInStore ? existing : null);
     if (submissions.findJob(key).isEmpty()) {
-      // It waits for a job that is being loaded. The next poll makes the client resend it.
+      // It waits for a job that is being opened or loaded. The next poll makes the client resend
+      // it.
       job.awaitProgress(POLL_TIMEOUT);
       return JobProgress.ofEmpty(submission.toKey(), JobProgress.Phase.PLANNING, null);
     }
@@ -202,10 +204,12 @@ final class JobManager implements JobService {
   }
 
   /**
-   * Never attaches to {@code staleJob}, which another process has ended in the store. That job
-   * notices its end by itself, and answers its own clients.
+   * Attaches a new submission only to {@code comparedJob}, whose inputs and definitions are those
+   * of the submission. Never attaches to {@code staleJob}, which another process has ended in the
+   * store. That job notices its end by itself, and answers its own clients.
    */
-  private ManagedJob findOrStartJob(JobSubmission submission, @Nullable ManagedJob staleJob) {
+  private ManagedJob findOrStartJob(
+      JobSubmission submission, @Nullable ManagedJob comparedJob, @Nullable ManagedJob staleJob) {
     JobEntry entry = JobEntry.of(submission, context.environment().clock().millis());
     SubmissionKey key = submission.toSubmissionKey();
     int slotCount = context.countSlots();
@@ -227,7 +231,8 @@ final class JobManager implements JobService {
         return replaced;
       } else if (shouldAttach(replaced, entry, submission.shouldRestart())) {
         // A job that is being loaded may have been committed before this submission.
-        if (replaced.getState() != LifecycleState.LOADING) {
+        if (replaced.getState() != LifecycleState.LOADING
+            && (replaced.equals(comparedJob) || submission.isResumeOnly())) {
           submissions.addSubmission(key, replaced);
         }
         return replaced;

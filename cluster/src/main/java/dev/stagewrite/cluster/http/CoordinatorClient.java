@@ -1,5 +1,7 @@
 package dev.stagewrite.cluster.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProfile;
@@ -24,6 +26,7 @@ import java.net.HttpURLConnection;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,8 +100,9 @@ public final class CoordinatorClient implements JobService, SqlService {
 
   @Override
   public StatementResult submitStatement(SqlSubmission submission) {
+    String submissionId = submission.submissionId();
     return callActive(
-        "sql",
+        submissionId == null ? "sql" : "sql?submissionId=" + URLEncoder.encode(submissionId, UTF_8),
         submission,
         StatementResult.class,
         Duration.ZERO,

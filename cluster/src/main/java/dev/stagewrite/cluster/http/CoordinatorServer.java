@@ -95,12 +95,15 @@ public final class CoordinatorServer implements AutoCloseable {
         RouteRight.EXECUTE,
         FORWARDED_POLL_TIMEOUT,
         (caller, body) -> openSession(caller).submitJob(RequestDecoder.decodeSubmission(body)));
-    addOperation(
+    addContextOperation(
         "sql",
         RouteRight.EXECUTE,
         FORWARDED_POLL_TIMEOUT,
-        (caller, body) ->
-            openSession(caller).submitStatement(RequestDecoder.decodeSqlSubmission(body)));
+        (context, body) ->
+            openSession(Authenticator.getCaller(context))
+                .submitStatement(
+                    RequestDecoder.decodeSqlSubmission(body)
+                        .withSubmissionId(context.queryParams().get("submissionId"))));
     addOperation(
         "progress",
         RouteRight.OBSERVE,
@@ -261,6 +264,18 @@ public final class CoordinatorServer implements AutoCloseable {
       RouteRight right,
       Duration forwardedTimeout,
       BiFunction<Caller, byte[], Object> operation) {
+    addContextOperation(
+        name,
+        right,
+        forwardedTimeout,
+        (context, body) -> operation.apply(Authenticator.getCaller(context), body));
+  }
+
+  private void addContextOperation(
+      String name,
+      RouteRight right,
+      Duration forwardedTimeout,
+      BiFunction<RoutingContext, byte[], Object> operation) {
     server
         .addRoute(right, route -> route.method(HttpMethod.POST).path("/api/v2/" + name))
         .handler(BodyHandler.create(false).setBodyLimit(BODY_LIMIT_BYTES))
@@ -282,8 +297,7 @@ public final class CoordinatorServer implements AutoCloseable {
                       NodeServer.sendJson(
                           context,
                           200,
-                          SqlRedactor.redactResponse(
-                              context, operation.apply(Authenticator.getCaller(context), body)));
+                          SqlRedactor.redactResponse(context, operation.apply(context, body)));
                     } catch (RuntimeException e) {
                       NodeServer.sendFailure(context, e);
                     }

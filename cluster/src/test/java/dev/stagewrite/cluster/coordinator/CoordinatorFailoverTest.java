@@ -9,6 +9,7 @@ import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.api.StageProfile;
+import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.cluster.http.ClusterAccess;
 import dev.stagewrite.cluster.http.CoordinatorClient;
 import dev.stagewrite.cluster.testing.ClusterFixture;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,8 +76,12 @@ class CoordinatorFailoverTest {
 
     // A statement that had failed would be repeated, and find its job committed.
     waitUntil(() -> cluster.getTable("ns/t").findHead().isPresent());
-    assertThat(cluster.createClient().runScript(submission, state -> {}).job().isAlreadyCommitted())
-        .isFalse();
+    StatementResult outcome =
+        Stream.generate(() -> cluster.createClient().submitStatement(submission))
+            .filter(StatementResult::isFinished)
+            .findFirst()
+            .orElseThrow();
+    assertThat(outcome.job().isAlreadyCommitted()).isFalse();
   }
 
   @Test

@@ -1,0 +1,117 @@
+package dev.stagewrite.cluster.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.cluster.api.JobProgress;
+import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.cluster.api.SqlSubmission;
+import dev.stagewrite.cluster.api.StatementResult;
+import dev.stagewrite.core.job.CommitResult;
+import dev.stagewrite.core.job.JobOpener;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.statement.SqlRequest;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repetition gets no rows or plan that were outdated when it arrived. */
+class RepeatedSubmissionTest extends SubmissionTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void submissionDuringPlanningIsComparedWithThePlan(boolean isViewReplaced) {
+    startCoordinator();
+    cluster.startWorker(1);
+    runSql("CREATE VIEW prices AS SELECT 10 AS price");
+    JobSubmission submission =
+        JobSubmission.of(
+            QueryRequest.of(
+                "job", cluster.getWarehouse().resolve("result"), "FROM prices", Map.of()));
+    RequestGate planWrite = new RequestGate(Operation.PUT, "/plans/");
+    CompletableFuture<JobProgress> firstClient = startClient(submission);
+    planWrite.reached.join();
+    if (isViewReplaced) {
+      runSql("CREATE OR REPLACE VIEW prices AS SELECT 200 AS price");
+    }
+
+    CompletableFuture<JobProgress> secondClient = startClient(submission);
+    planWrite.opened.complete(null);
+
+    CommitResult commit = firstClient.join().result();
+    if (isViewReplaced) {
+      assertThatThrownBy(secondClient::join).hasMessageContaining("View prices was replaced");
+    } else {
+      assertThat(secondClient.join().result()).isNotNull().isEqualTo(commit);
+    }
+  }
+
+  @Test
+  void repeatedQueryDoesNotGetTheResultOfAnAbandonedOne() {
+    startCoordinator();
+    runSql("CREATE TABLE amounts AS SELECT 1 AS amount");
+    SqlSubmission query =
+        SqlSubmission.of(SqlRequest.of("report", "SELECT sum(amount)::INTEGER AS n FROM amounts"));
+    RequestGate fileRead = new RequestGate(Operation.GET, ".avro");
+    abandonScript(query, fileRead);
+    runSql("INSERT INTO amounts VALUES (2)");
+
+    StatementResult repetition =
+        cluster.createClient().runScript(query, state -> fileRead.opened.complete(null));
+
+    assertThat(repetition.result().rows().toString()).isEqualTo("[{n=3}]");
+  }
+
+  @Test
+  void repeatedStatementIsComparedWithThePlanOfAnAbandonedOne() {
+    startCoordinator();
+    runSql("CREATE VIEW prices AS SELECT 10 AS price");
+    SqlSubmission write =
+        SqlSubmission.of(SqlRequest.of("report", "CREATE TABLE result AS FROM prices"));
+    RequestGate planWrite = new RequestGate(Operation.PUT, "/plans/");
+    abandonScript(write, planWrite);
+    runSql("CREATE OR REPLACE VIEW prices AS SELECT 200 AS price");
+    planWrite.opened.complete(null);
+
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .createClient()
+                    .runScript(
+                        write,
+                        state ->
+                            assertThat(Optional.ofNullable(state.job()).map(JobProgress::phase))
+                                .isNotEqualTo(Optional.of(JobProgress.Phase.RUNNING))))
+        .hasMessageContaining("View prices was replaced");
+  }
+
+  /** Runs {@code sql} outside the coordinator, where no gate applies. */
+  private void runSql(String sql) {
+    try (InProcessCluster local =
+        new InProcessCluster(cluster.getEnvironment(), cluster.createWorkerSettings(1))) {
+      local
+          .getStatements()
+          .runScript(SqlSubmission.of(SqlRequest.of(JobOpener.generateJobId(), sql)), state -> {});
+    }
+  }
+
+  /** Polls {@code submission} until it has reached {@code gate}. */
+  private void abandonScript(SqlSubmission submission, RequestGate gate) {
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .createClient()
+                    .runScript(
+                        submission,
+                        state -> {
+                          if (gate.reached.isDone()) {
+                            throw new CancellationException();
+                          }
+                        }))
+        .isInstanceOf(CancellationException.class);
+  }
+}
