@@ -1,12 +1,13 @@
 """A user repeats the id of another's job that release 0.4.0 committed, and gets success.
 
+The job's version has expired.
 Control: the current release commits the first job.
 """
 
 import hashlib
 import json
 
-from support.commands import LAUNCHER, Outcome, build_append, run_command
+from support.commands import LAUNCHER, Outcome, build_append, run_checked, run_command
 from support.nodes import start_nodes
 from support.proxy import WAREHOUSE_URL, ProxiedStore
 from support.releases import build_release
@@ -25,7 +26,8 @@ users = [
 ]
 users_path = directory / "users.json"
 users_path.write_text(json.dumps({"users": users}))
-coordinator = ProxiedStore().start_cluster("--users", users_path, launcher=launcher)
+store = ProxiedStore()
+coordinator = store.start_cluster("--users", users_path, launcher=launcher)
 
 
 def run_append(user: str) -> Outcome:
@@ -41,6 +43,12 @@ def run_append(user: str) -> Outcome:
 
 first_outcome = run_append("first")
 require_setup(first_outcome.exit_code == 0, f"the first job has {first_outcome}")
+table = f"{WAREHOUSE_URL}/invoices"
+for arguments in [
+    build_append(table, 2),
+    ("expire", "--table", table, "--older-than", 0, "--retain-last", 1),
+]:
+    run_checked(*arguments, environment=store.environment, launcher=launcher)
 coordinator.process.terminate()
 coordinator.process.wait()
 coordinator.launcher = LAUNCHER

@@ -1,24 +1,20 @@
-"""A job that release 0.4.0 planned commits over the rollback of an ALTER COLUMN TYPE.
+"""A job that release 0.4.0 planned is resumed after its view was replaced.
 
-Control: the current release plans the job.
+Control: the current release plans the job, and its repetition is refused.
 """
 
 from support.commands import run_checked, run_command
 from support.releases import build_release
 from support.scenario import require_setup
-from support.statements import WAREHOUSE
-from support.tables import load_table
-
-SCRIPT = """CREATE TABLE t AS SELECT range AS id, 0.1::FLOAT AS rate FROM range(2);
-    ALTER TABLE t ALTER COLUMN rate TYPE DOUBLE"""
+from support.statements import WAREHOUSE, run_checked_sql
 
 launcher = build_release("0.4.0")
-table = WAREHOUSE / "t"
-job = ("--table", table, "--job-id", "rewrite")
-run_checked("sql", "--warehouse", WAREHOUSE, "--sql", SCRIPT, launcher=launcher)
-run_checked("delete", *job, "--where", "id = 0", "--no-commit", launcher=launcher)
-run_checked("rollback", "--table", table, "--version", 1)
-outcome = run_command("job", "commit", *job)
-require_setup(outcome.exit_code in (0, 4), f"the commit has {outcome}")
-column_type = str(load_table(table).schema().find_type("rate"))
-assert column_type == "float", f"rate has the type {column_type}, expected float"
+environment = {"STAGEWRITE_WAREHOUSE": str(WAREHOUSE)}
+job = ("run", "--table", WAREHOUSE / "t", "--job-id", "report", "--sql", "FROM prices")
+view = "CREATE VIEW prices AS SELECT 10 AS price"
+run_checked("sql", "--sql", view, environment=environment, launcher=launcher)
+run_checked(*job, "--no-commit", environment=environment, launcher=launcher)
+run_checked_sql("CREATE OR REPLACE VIEW prices AS SELECT 200 AS price")
+outcome = run_command(*job, environment=environment)
+assert outcome.exit_code != 0, f"the job publishes the old view's rows: {outcome}"
+require_setup(outcome.exit_code == 2, f"the job has {outcome}")

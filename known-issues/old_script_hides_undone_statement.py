@@ -1,4 +1,4 @@
-"""A script of release 0.4.0 reports success after its IF NOT EXISTS table was dropped.
+"""A script of release 0.4.0 reports success after its IF NOT EXISTS table was replaced.
 
 Control: the current release runs the script first, and its repetition is refused.
 """
@@ -15,7 +15,7 @@ options = ("--job-id", "load")
 run_checked(
     "sql", "--warehouse", WAREHOUSE, "--sql", SCRIPT, *options, launcher=launcher
 )
-run_checked_sql("DROP TABLE t")
+run_checked_sql("DROP TABLE t; CREATE TABLE t (id INTEGER)")
 outcome = run_sql(SCRIPT, *options)
 assert outcome.exit_code != 0, f"the script succeeds without its table: {outcome}"
 require_setup("JOB_UNDONE" in outcome.error, f"the script has {outcome}")

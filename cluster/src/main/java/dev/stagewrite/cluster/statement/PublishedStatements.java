@@ -55,6 +55,15 @@ record PublishedStatements(Environment environment, SqlRequest script) {
         .min(Integer::compare);
   }
 
+  /** Refuses a named user other than the one who committed a statement's job with {@code state}. */
+  void checkUser(Location table, int number, JobState state) {
+    new StateReconciler(openTable(table), script.formatJobId(number)).checkUser(state);
+  }
+
+  boolean hasTable(Location table) {
+    return openTable(table).findHead().isPresent();
+  }
+
   /** Stores the inventory of a statement's inputs outside its {@code table}. */
   void copyInventory(Location table, int number) {
     if (!script.inputs().isEmpty() && !table.isCatalogTable()) {

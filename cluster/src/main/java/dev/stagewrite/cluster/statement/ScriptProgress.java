@@ -193,7 +193,10 @@ final class ScriptProgress {
     }
   }
 
-  /** Format version 3 names only the last job, so only its table shows whether a condition held. */
+  /**
+   * Format version 3 names only the last job, so only its table shows whether a condition held. A
+   * creation counts as skipped only while its table exists.
+   */
   private boolean hasPublishedInVersion3(int number) {
     return targets
         .findWrittenTable(number)
@@ -202,7 +205,8 @@ final class ScriptProgress {
                 !targets.isConditional(number)
                     || (number == state.statementNumber()
                         ? state.commit() != null
-                        : published.findState(table, number).map(JobState::result).isPresent()))
+                        : published.findState(table, number).map(JobState::result).isPresent()
+                            || (targets.isCreation(number) && !published.hasTable(table))))
         .isPresent();
   }
 }

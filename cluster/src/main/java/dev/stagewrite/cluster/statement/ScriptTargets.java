@@ -7,6 +7,7 @@ import dev.stagewrite.planner.statement.Warehouse;
 import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.sql.statement.Statement.ObjectKind;
 import dev.stagewrite.sql.statement.StatementTarget;
+import dev.stagewrite.sql.statement.TokenReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -40,6 +41,10 @@ final class ScriptTargets {
 
   boolean isConditional(int number) {
     return findTarget(number).filter(StatementTarget::isConditional).isPresent();
+  }
+
+  boolean isCreation(int number) {
+    return new TokenReader(statements.get(number - 1)).skipPhrase("CREATE");
   }
 
   /** Returns the statements after {@code number} that write {@code table}. */

@@ -204,14 +204,14 @@ record StatementRunner(
       SqlSubmission submission, StatementPlan.RunJob plan, ScriptProgress progress) {
     int number = submission.statementNumber();
     Location table = plan.request().table();
-    Optional<JobState> state =
-        new PublishedStatements(environment, submission.script()).findState(table, number);
+    PublishedStatements published = new PublishedStatements(environment, submission.script());
+    Optional<JobState> state = published.findState(table, number);
     Optional<QueryRequest> resumed =
         plan.alternatives().stream()
             .map(request -> applyIncremental(submission, request))
             .filter(request -> state.filter(found -> hasOptionsOf(found, request)).isPresent())
             .findFirst();
-    state.ifPresent(found -> found.checkUser(environment.getRights()));
+    state.ifPresent(found -> published.checkUser(table, number, found));
     if (resumed.isPresent() && state.orElseThrow().result() != null) {
       progress.recordEnd(number, /* hasPublished= */ true);
       return describeEarlierRun(submission, progress);

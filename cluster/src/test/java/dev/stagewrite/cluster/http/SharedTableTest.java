@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -72,6 +75,32 @@ class SharedTableTest {
 
     assertThatThrownBy(() -> createClient("bob").runScript(script, state -> {}))
         .hasMessageContainingAll("user 'ann'", "committed as version 2");
+  }
+
+  @Test
+  void stateWithoutUserIsComparedWithItsVersion() {
+    cluster.startWorker(1);
+    runJob("ann", submission);
+    SqlSubmission script =
+        SqlSubmission.of(SqlRequest.of("nightly", "INSERT INTO billing.invoices VALUES (2)"));
+    createClient("ann").runScript(script, state -> {});
+    Stream.of("job", "nightly-1").forEach(this::removeUserFromState);
+
+    assertThatThrownBy(() -> runJob("bob", submission))
+        .hasMessageContainingAll("user 'ann'", "committed as version 1");
+    assertThatThrownBy(() -> createClient("bob").runScript(script, state -> {}))
+        .hasMessageContainingAll("user 'ann'", "committed as version 2");
+    assertThat(runJob("ann", submission).isAlreadyCommitted()).isTrue();
+  }
+
+  /** Stores the committed state of {@code jobId} as release 0.4.0 did. */
+  private void removeUserFromState(String jobId) {
+    ObjectNode state =
+        Json.MAPPER.valueToTree(new JobStateMachine(table, jobId).resolveState().state());
+    state.remove("user");
+    table.writeFile(
+        table.getLayout().getJobState(jobId),
+        JobState.FORMAT.encodeRecord(Json.decodeTree(state, JobState.class, jobId)));
   }
 
   @Test

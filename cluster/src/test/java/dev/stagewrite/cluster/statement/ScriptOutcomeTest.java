@@ -135,6 +135,27 @@ class ScriptOutcomeTest extends StatementTestBase {
   }
 
   @Test
+  void recordOfVersion3DoesNotHideTheDropOfAConditionallyCreatedTable() throws IOException {
+    SqlRequest script =
+        SqlRequest.of(
+            "conditional",
+            """
+            CREATE TABLE IF NOT EXISTS conditional.s AS SELECT 1 AS a;
+            CREATE TABLE IF NOT EXISTS conditional.t AS FROM conditional.s;
+            DROP TABLE conditional.s; CREATE VIEW conditional.v AS SELECT 1 AS a""");
+    runScript(script);
+    Files.write(
+        getRecord(script),
+        ReleasedFormat.encodeRecord(
+            3, Map.of("digest", script.computeDigest(), "statementNumber", 4, "isFinished", true)));
+    runScript(script);
+
+    runSql("DROP TABLE conditional.t");
+
+    assertUndone(script, "Job 'conditional-2'");
+  }
+
+  @Test
   void movedRecordIsComparedWithTheTableOfItsWarehouse() throws IOException {
     runSql("CREATE TABLE moved.t AS SELECT 1 AS a");
     Environment standby = environment.withWarehouse(Location.of(directory.resolve("standby")));

@@ -59,14 +59,33 @@ final class DefinitionChecker {
    */
   static boolean isAltered(Job job, TableMetadata metadata) {
     PlannedBase base = job.getPlan().base();
-    if (base == null) {
-      return false;
-    }
-    Schema baseSchema = base.parseSchema(job.getSpec().schema());
-    Schema schema = metadata.schema();
-    return base.specId() != metadata.defaultSpecId()
-        || !getFieldIds(baseSchema).equals(getFieldIds(schema))
-        || !getFieldIds(schema).stream().allMatch(id -> hasSameType(baseSchema, schema, id));
+    return base == null
+        ? mayUndoAlteration(job, metadata)
+        : base.specId() != metadata.defaultSpecId()
+            || !hasSameFields(base.parseSchema(job.getSpec().schema()), metadata.schema());
+  }
+
+  /**
+   * Judges a plan of release 0.4.0, which lacks its base. Its job must not return to an earlier
+   * spec, or replace a schema that is newer than its base version.
+   */
+  private static boolean mayUndoAlteration(Job job, TableMetadata metadata) {
+    long baseVersion = job.getPlan().baseVersion();
+    int specId = job.getSpec().specId();
+    boolean replacesNewerSchema =
+        !hasSameFields(job.getSpec().schema(), metadata.schema())
+            && metadata.snapshots().stream()
+                .filter(snapshot -> snapshot.sequenceNumber() == baseVersion)
+                .map(snapshot -> metadata.schemasById().get(snapshot.schemaId()))
+                .noneMatch(schema -> schema != null && hasSameFields(schema, metadata.schema()));
+    return baseVersion > 0
+        && (replacesNewerSchema
+            || (specId != metadata.defaultSpecId() && metadata.specsById().containsKey(specId)));
+  }
+
+  private static boolean hasSameFields(Schema first, Schema second) {
+    return getFieldIds(first).equals(getFieldIds(second))
+        && getFieldIds(first).stream().allMatch(id -> hasSameType(first, second, id));
   }
 
   private static boolean hasSameType(Schema first, Schema second, int fieldId) {
@@ -76,12 +95,12 @@ final class DefinitionChecker {
   /** A column or type that the job only took from its base must not undo a rollback. */
   private void refuseInheritedChanges() {
     PlannedBase base = job.getPlan().base();
-    if (base == null) {
-      return;
-    }
-    Schema baseSchema = base.parseSchema(jobSchema);
+    // A plan of release 0.4.0 lacks its base, which can have had any schema of the table.
+    List<Schema> baseSchemas =
+        base == null ? metadata.schemas() : List.of(base.parseSchema(jobSchema));
     for (int id : getFieldIds(jobSchema)) {
-      if (hasSameType(baseSchema, jobSchema, id) && !canRead(metadata.schema(), jobSchema, id)) {
+      if (!canRead(metadata.schema(), jobSchema, id)
+          && baseSchemas.stream().anyMatch(schema -> hasSameType(schema, jobSchema, id))) {
         throw createConflict(
             "it no longer has column '%s' with type %s"
                 .formatted(jobSchema.findColumnName(id), jobSchema.findType(id)));

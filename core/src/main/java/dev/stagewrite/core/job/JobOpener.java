@@ -243,7 +243,7 @@ public final class JobOpener {
       }
       checkRights(job);
     } else {
-      state.checkUser(table.getEnvironment().getRights());
+      new StateReconciler(table, jobId).checkUser(state);
     }
     if (table.isInCatalog() && state.result() != null) {
       new StateReconciler(table, jobId).checkAncestryKnown(table.loadHead(), state.result());

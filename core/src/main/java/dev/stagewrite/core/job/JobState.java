@@ -79,16 +79,6 @@ public record JobState(
     return rights != null && user != null && !user.equals(rights.name());
   }
 
-  /** Refuses a named user who repeats the id of a job that another user has committed. */
-  public void checkUser(@Nullable UserRights rights) {
-    if (rights != null && user != null && result != null) {
-      rights.checkJobOwner(
-          result.jobId(),
-          user.equals(ADMINISTRATOR) ? null : user,
-          "committed as version " + result.version());
-    }
-  }
-
   /** Returns the successor that records an intent. */
   public JobState toCommitting(PointerUpdate update) {
     return createSuccessor(Status.COMMITTING, update, null, null);

@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.AvroHeader;
 import dev.stagewrite.core.table.CatalogPointer;
@@ -202,6 +203,32 @@ public final class StateReconciler {
               ? "That table may have the job's rows. "
               : "");
     }
+  }
+
+  /** Refuses a named user who repeats the id of a job that another user has committed. */
+  public void checkUser(JobState state) {
+    UserRights rights = table.getEnvironment().getRights();
+    CommitResult result = state.result();
+    if (rights != null && result != null) {
+      Optional.ofNullable(state.user())
+          .or(this::findUserOfVersion)
+          .ifPresent(
+              user ->
+                  rights.checkJobOwner(
+                      jobId,
+                      user.equals(JobState.ADMINISTRATOR) ? null : user,
+                      "committed as version " + result.version()));
+    }
+  }
+
+  /** A state of release 0.4.0 names no user, but the job's snapshot does while it is retained. */
+  private Optional<String> findUserOfVersion() {
+    return table
+        .findHead()
+        .flatMap(head -> head.findSnapshotOfJob(jobId))
+        .map(
+            snapshot ->
+                snapshot.summary().getOrDefault(TableHead.USER_PROPERTY, JobState.ADMINISTRATOR));
   }
 
   /** A repeated id must not succeed for rows that another engine may have rolled back (rule 23). */

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Digests;
 import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.MetadataChecksum;
 import dev.stagewrite.core.table.Table;
@@ -17,6 +19,20 @@ public final class ReleasedFormat {
   private static final String SUFFIX = WriterVersion.POINTER_SUFFIX;
 
   private ReleasedFormat() {}
+
+  /** Stores the plan of an open job without its base, as release 0.4.0 did. */
+  public static void removePlannedBase(Table table, String jobId) {
+    JobState state = new JobStateMachine(table, jobId).readState().state();
+    ObjectNode plan = Json.MAPPER.valueToTree(Job.load(table, jobId).getPlan());
+    plan.remove("base");
+    byte[] content = encodeRecord(3, plan);
+    table.writeFile(
+        table.getLayout().getPlanPrefix(jobId, state.planId()).resolve("plan"), content);
+    ObjectNode newState = Json.MAPPER.valueToTree(state);
+    table.writeFile(
+        table.getLayout().getJobState(jobId),
+        encodeRecord(3, newState.put("planHash", Digests.computeSha256(content))));
+  }
 
   /**
    * As in release 0.1.0, removes the pointer records, every checksum of a file and the table UUID
