@@ -235,7 +235,8 @@ public final class CatalogPointer implements VersionPointer {
     TableMetadata next = Table.parseMetadata(name, editor.encodeMetadata(name));
     String request =
         UpdateTableRequestParser.toJson(
-            CatalogRequests.buildCommit(requireNonNull(base).metadata(), next));
+            CatalogRequests.buildCommit(
+                requireNonNull(base).metadata(), next, () -> supportsSchemaRemoval(next)));
     return new PreparedUpdate(
         new PointerUpdate(
             null,
@@ -243,6 +244,15 @@ public final class CatalogPointer implements VersionPointer {
             new PointerUpdate.CatalogCommit(
                 next.uuid(), next.lastSequenceNumber(), deadlineMillis, request)),
         Map.of());
+  }
+
+  /**
+   * Assumes that the catalog knows {@code remove-schemas} until it has refused a commit. Catalogs
+   * answer an unknown update with various status codes, so every failure of the probe counts.
+   */
+  private boolean supportsSchemaRemoval(TableMetadata metadata) {
+    return fencedCommitCount.get() == 0
+        || sendRequest(CatalogRequests.buildSchemaRemovalProbe(metadata)).isEmpty();
   }
 
   @Override

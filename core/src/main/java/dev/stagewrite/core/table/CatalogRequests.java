@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.MetadataUpdate;
@@ -28,14 +29,22 @@ final class CatalogRequests {
   /** In an update, the id of the schema, spec or sort order that the same request added. */
   private static final int LAST_ADDED_ID = -1;
 
-  /** The number of specs that rivals may add during one request without going unnoticed. */
+  /**
+   * The number of specs, and of schemas, that rivals may add during one request without going
+   * unnoticed.
+   */
   private static final int RIVAL_SPEC_LIMIT = 100;
 
   private CatalogRequests() {}
 
-  /** Returns the request that changes {@code base} to {@code next}, which has one more snapshot. */
-  static UpdateTableRequest buildCommit(TableMetadata base, TableMetadata next) {
-    List<MetadataUpdate> updates = listDefinitionUpdates(base, next);
+  /**
+   * Returns the request that changes {@code base} to {@code next}, which has one more snapshot.
+   *
+   * @param supportsSchemaRemoval is called only if {@code next} adds a schema
+   */
+  static UpdateTableRequest buildCommit(
+      TableMetadata base, TableMetadata next, BooleanSupplier supportsSchemaRemoval) {
+    List<MetadataUpdate> updates = listDefinitionUpdates(base, next, supportsSchemaRemoval);
     SnapshotRef main = base.ref(SnapshotRef.MAIN_BRANCH);
     // The branch keeps its retention settings.
     ObjectNode branch =
@@ -76,6 +85,13 @@ final class CatalogRequests {
                 new UpdateRequirement.AssertDefaultSortOrderID(base.defaultSortOrderId())));
     AnchorSnapshot.findAbsenceRequirement(base).ifPresent(requirements::add);
     return new UpdateTableRequest(requirements, updates);
+  }
+
+  /** Returns a request that removes a schema which does not exist. */
+  static UpdateTableRequest buildSchemaRemovalProbe(TableMetadata metadata) {
+    return new UpdateTableRequest(
+        List.of(new UpdateRequirement.AssertTableUUID(metadata.uuid())),
+        List.of(new MetadataUpdate.RemoveSchemas(Set.of(Integer.MAX_VALUE))));
   }
 
   /** Returns a request that uses up {@code sequenceNumber}, and changes nothing else. */
@@ -123,7 +139,7 @@ final class CatalogRequests {
   }
 
   private static List<MetadataUpdate> listDefinitionUpdates(
-      TableMetadata base, TableMetadata next) {
+      TableMetadata base, TableMetadata next, BooleanSupplier supportsSchemaRemoval) {
     List<MetadataUpdate> updates = new ArrayList<>();
     if (next.formatVersion() != base.formatVersion()) {
       updates.add(new MetadataUpdate.UpgradeFormatVersion(next.formatVersion()));
@@ -131,21 +147,20 @@ final class CatalogRequests {
     if (!base.schemasById().containsKey(next.currentSchemaId())) {
       updates.add(new MetadataUpdate.AddSchema(next.schema()));
       updates.add(new MetadataUpdate.SetCurrentSchema(LAST_ADDED_ID));
+      // The snapshot states the schema's id, so it is guarded as that of a spec is below.
+      if (supportsSchemaRemoval.getAsBoolean()) {
+        updates.add(new MetadataUpdate.RemoveSchemas(listIdsAbove(next.currentSchemaId())));
+        updates.add(new MetadataUpdate.SetCurrentSchema(next.currentSchemaId()));
+      }
     } else if (next.currentSchemaId() != base.currentSchemaId()) {
       updates.add(new MetadataUpdate.SetCurrentSchema(next.currentSchemaId()));
     }
     if (!base.specsById().containsKey(next.defaultSpecId())) {
       updates.add(new MetadataUpdate.AddPartitionSpec(next.spec()));
       // No requirement covers the set of specs. If a rival has added one, the catalog assigns a
-      // higher
-      // id than the manifests state, and then refuses to remove its default spec.
+      // higher id than the manifests state, and then refuses to remove its default spec.
       updates.add(new MetadataUpdate.SetDefaultPartitionSpec(LAST_ADDED_ID));
-      updates.add(
-          new MetadataUpdate.RemovePartitionSpecs(
-              IntStream.rangeClosed(
-                      next.defaultSpecId() + 1, next.defaultSpecId() + RIVAL_SPEC_LIMIT)
-                  .boxed()
-                  .collect(Collectors.toSet())));
+      updates.add(new MetadataUpdate.RemovePartitionSpecs(listIdsAbove(next.defaultSpecId())));
     }
     if (next.defaultSpecId() != base.defaultSpecId()) {
       // The staged manifests contain this id, so the commit must fail if the catalog reuses
@@ -159,5 +174,9 @@ final class CatalogRequests {
       updates.add(new MetadataUpdate.SetDefaultSortOrder(next.defaultSortOrderId()));
     }
     return updates;
+  }
+
+  private static Set<Integer> listIdsAbove(int id) {
+    return IntStream.rangeClosed(id + 1, id + RIVAL_SPEC_LIMIT).boxed().collect(Collectors.toSet());
   }
 }

@@ -51,6 +51,8 @@ final class UpgradeSnapshot {
     editor.addSnapshot(snapshotId, parent.snapshotId(), manifestList, summary);
     Location name = table.getLocation();
     return CatalogRequests.buildCommit(
-        head.metadata(), Table.parseMetadata(name, editor.encodeMetadata(name)));
+        head.metadata(),
+        Table.parseMetadata(name, editor.encodeMetadata(name)),
+        /* supportsSchemaRemoval= */ () -> false);
   }
 }

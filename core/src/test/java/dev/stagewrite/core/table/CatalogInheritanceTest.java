@@ -21,6 +21,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.io.ByteArrayInputStream;
@@ -30,20 +31,24 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
@@ -51,6 +56,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit to a catalog table keeps what another engine wrote. */
 class CatalogInheritanceTest {
@@ -225,6 +231,75 @@ class CatalogInheritanceTest {
         };
 
     assertFailure(new Committer(job)::commitJob, ErrorCode.CONFLICT, "spec id 1");
+  }
+
+  @Test
+  void snapshotNamesItsOwnSchemaAfterRivalAddsOneDuringCommit() {
+    fixture.commitJob("base", WriteMode.APPEND, "a");
+    Job job = fixture.openJob("job", WriteMode.OVERWRITE, TestTable.SCHEMA.select("amount"), 0);
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null) {
+            catalog.fault = TestCatalog.NO_FAULT;
+            org.apache.iceberg.Table table = catalog.backend.loadTable(INVOICES);
+            table.updateSchema().renameColumn("amount", "total").commit();
+            table.updateSchema().renameColumn("total", "amount").commit();
+          }
+          return handler.get();
+        };
+
+    new Committer(job).commitJob();
+
+    assertSnapshotHasSchemaOf(job);
+    assertThat(fixture.table.loadHead().metadata().schemas()).hasSize(3);
+  }
+
+  @Test
+  void addsSchemaInCatalogThatCannotRemoveSchemas() {
+    fixture.commitJob("base", WriteMode.APPEND, "a");
+    Job job = fixture.openJob("job", WriteMode.OVERWRITE, TestTable.SCHEMA.select("amount"), 0);
+    AtomicInteger refusalCount = new AtomicInteger();
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() instanceof UpdateTableRequest commit
+              && commit.updates().stream()
+                  .anyMatch(MetadataUpdate.RemoveSchemas.class::isInstance)) {
+            refusalCount.incrementAndGet();
+            throw new IllegalArgumentException("Cannot convert action remove-schemas");
+          }
+          return handler.get();
+        };
+
+    new Committer(job).commitJob();
+
+    assertSnapshotHasSchemaOf(job);
+    assertThat(refusalCount).hasPositiveValue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overwriteWithoutPlannedBaseDoesNotUndoAlteration(boolean altersSpec) {
+    fixture.commitJob("base", WriteMode.APPEND, "a");
+    fixture.stageJob("job", WriteMode.OVERWRITE, "b");
+    ReleasedFormat.removePlannedBase(fixture.table, "job");
+
+    org.apache.iceberg.Table table = catalog.backend.loadTable(INVOICES);
+    if (altersSpec) {
+      table.updateSpec().addField("amount").commit();
+    } else {
+      table.updateSchema().deleteColumn("amount").commit();
+    }
+
+    assertFailure(
+        new Committer(Job.load(fixture.table, "job"))::commitJob,
+        ErrorCode.CONFLICT,
+        "its columns or its partitioning changed");
+  }
+
+  private void assertSnapshotHasSchemaOf(Job job) {
+    TableMetadata metadata = fixture.table.loadHead().metadata();
+    assertThat(metadata.schemasById().get(metadata.currentSnapshot().schemaId()).asStruct())
+        .isEqualTo(job.getSpec().schema().asStruct());
   }
 
   @Test

@@ -14,7 +14,6 @@ import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -70,24 +69,6 @@ class CatalogKnownIssuesTest {
 
     assertThat(fixture.store.headObject(file)).isEmpty();
     expectFailure(() -> assertThat(refusal).isNotNull());
-  }
-
-  @Test
-  void snapshotNamesItsOwnSchemaAfterRivalAddsOneDuringCommit() {
-    Job job = fixture.openJob("job", WriteMode.OVERWRITE, TestTable.SCHEMA.select("amount"), 0);
-    changeDuringCommit(
-        table -> {
-          table.updateSchema().renameColumn("amount", "total").commit();
-          table.updateSchema().renameColumn("total", "amount").commit();
-        });
-
-    new Committer(job).commitJob();
-
-    TableMetadata metadata = fixture.table.loadHead().metadata();
-    expectFailure(
-        () ->
-            assertThat(metadata.currentSnapshot().schemaId())
-                .isEqualTo(metadata.currentSchemaId()));
   }
 
   @Test
