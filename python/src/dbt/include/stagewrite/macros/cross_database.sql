@@ -7,9 +7,13 @@
   DATE '{{ modules.datetime.date(year, month, day).isoformat() }}'
 {%- endmacro %}
 
-{# DuckDB cannot choose a date function's overload for a string literal. #}
+{# DuckDB cannot choose a date function's overload for a string literal. A cast to TIMESTAMP would drop the offset or zone after its time. #}
 {% macro stagewrite_format_time(expression) -%}
-  ({{ expression }}){{ "::TIMESTAMP" if modules.re.fullmatch("'[^']*'", expression | string | trim) }}
+  {%- set text = expression | string | trim -%}
+  ({{ expression }})
+  {%- if modules.re.fullmatch("'[^']*'", text) -%}
+    ::{{ "TIMESTAMPTZ" if modules.re.search(":[0-9.]+ *[-+A-Za-z]", text) else "TIMESTAMP" }}
+  {%- endif -%}
 {%- endmacro %}
 
 {% macro stagewrite__dateadd(datepart, interval, from_date_or_timestamp) -%}
