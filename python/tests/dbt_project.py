@@ -27,11 +27,11 @@ class Project:
             "FREIGHT_EVENTS": (directory / "events").as_uri(),
         }
 
-    def start_dbt(self, command, day="2027-01-01"):
+    def start_dbt(self, command, day="2027-01-01", **variables):
         program = Path(sys.executable).with_name("dbt")
         return subprocess.Popen(
             [program, *shlex.split(command), "--vars", json.dumps({"day": day})],
-            env=self._variables,
+            env=self._variables | variables,
             cwd=self.directory,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

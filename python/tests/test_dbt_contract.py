@@ -2,9 +2,12 @@
 
 import json
 import signal
+import threading
 from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+import urllib3
 import yaml
 
 from dbt_project import Project
@@ -45,6 +48,43 @@ def hold_job(cluster, project, name, command, day):
         wait_until(lambda: set(client.list_job_ids(table)) - earlier_ids)
         (job_id,) = set(client.list_job_ids(table)) - earlier_ids
         yield process, lambda: client.get_progress(table, job_id)
+
+
+@contextmanager
+def block_insert_commit(cluster, project, command, day):
+    """Start dbt behind a proxy, and yield it while its request to commit an INSERT is blocked."""
+    coordinator_url = cluster.variables["STAGEWRITE_COORDINATORS"].split(",")[0]
+    is_blocked, is_unblocked = threading.Event(), threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if b'"INSERT INTO' in body and b"shouldOnlyStage" not in body:
+                is_blocked.set()
+                is_unblocked.wait()
+            response = urllib3.request(
+                "POST",
+                coordinator_url + self.path,
+                body=body,
+                headers=dict(self.headers),
+            )
+            self.send_response_only(response.status)
+            self.end_headers()
+            self.wfile.write(response.data)
+
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    process = project.start_dbt(
+        command, day, STAGEWRITE_COORDINATORS=f"http://127.0.0.1:{server.server_port}"
+    )
+    try:
+        wait_until(is_blocked.is_set)
+        # Otherwise dbt would time out, and send the request again.
+        process.send_signal(signal.SIGSTOP)
+        yield process
+    finally:
+        is_unblocked.set()
+        process.send_signal(signal.SIGCONT)
 
 
 def test_empty_run_uses_no_job_id_and_deletes_no_row(project):
@@ -218,6 +258,11 @@ def test_cross_database_macros(project):
         "datediff('day', \"'2027-01-10'\", 'week')": "1",
         "datediff(\"'2027-01-10'\", \"'2027-01-16'\", 'week')": "0",
         "datediff(\"'2027-01-09 10:59:00'\", \"'2027-01-09 11:00:00'\", 'hour')": "1",
+        "dateadd('hour', 1, \"'2027-01-09 01:00:00+02:00'\")": "2027-01-09 00:00:00+00",
+        "date_trunc('day', \"'2027-01-09T23:30:00.5-0100'\")": "2027-01-10 00:00:00+00",
+        "date_trunc('day', \"'2027-01-09 01:00:00 Asia/Tokyo'\")": "2027-01-08 00:00:00+00",
+        "datediff('day', \"'2027-01-09 12:00:00+02'\", 'hour')": "10",
+        "datediff('day', \"'2027-01-10 01:00:00+02'\", 'week')": "0",
         "last_day('day', 'quarter')": "2027-03-31",
         "date(2027, 1, 9)": "2027-01-09",
         "safe_cast('port', 'INTEGER')": None,
@@ -331,6 +376,31 @@ def test_append_is_refused_after_a_concurrent_build(cluster, project):
 
     assert "was built again" in process.communicate(timeout=60)[0]
     assert project.read_rows("days") == [("2",)]
+
+
+def test_append_is_refused_after_a_build_that_follows_its_last_check(cluster, project):
+    project.write_model("days", JOB_MODEL)
+    project.run_dbt("run --select days", "1")
+
+    with block_insert_commit(cluster, project, "run --select days", "2") as process:
+        project.run_dbt("run --select days --full-refresh", "2")
+
+    assert "was built again" in process.communicate(timeout=60)[0]
+    assert project.read_rows("days") == [("2",)]
+
+
+def test_known_issue_repeated_append_that_reads_its_table_adds_no_rows(project):
+    sql = "SELECT 1 AS id {% if is_incremental() %} FROM {{ this }} LIMIT 1 {% endif %}"
+    write_incremental(project, "ids", "incremental_strategy='append'", sql)
+    for _ in range(2):
+        project.run_dbt("run --select ids")
+    expected = project.read_rows("ids")
+
+    project.run_dbt("run --select ids")
+
+    rows = project.read_rows("ids")
+    with pytest.raises(AssertionError):
+        assert rows == expected
 
 
 def test_snapshot_commits_only_on_the_version_that_it_read(cluster, project):

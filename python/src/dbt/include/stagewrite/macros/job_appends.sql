@@ -1,6 +1,7 @@
 {#
   Appends that a job_id names. A build is the first run or a full refresh. Its state is in table properties:
     dbt.build-id             differs for each build, and is part of the script id of each later append
+    stagewrite.build-id      equals dbt.build-id, so that the cluster refuses an append that another build has overtaken
     dbt.build-job-id         the job_id of the build
     dbt.single-job-build-id  equals dbt.build-id if the build contains only the data of its own job_id
     dbt.marked-build-id      equals dbt.build-id after stagewrite_mark_build; absent after a build of release 0.4.0
@@ -11,7 +12,7 @@
   {% set query = stagewrite_order_columns("FROM (" ~ sql ~ "\n) LIMIT 0" if flags.EMPTY else sql) %}
   {% set script %}
     CREATE {{ "OR REPLACE" if should_full_refresh() }} TABLE {{ relation }}
-    {{ stagewrite_format_clauses({"dbt.build-id": invocation_id, "dbt.build-job-id": "" if flags.EMPTY else job_id, "dbt.marked-build-id": "pending"}) }}
+    {{ stagewrite_format_clauses({"dbt.build-id": invocation_id, "stagewrite.build-id": invocation_id, "dbt.build-job-id": "" if flags.EMPTY else job_id, "dbt.marked-build-id": "pending"}) }}
     AS {{ query }}
   {% endset %}
   {% do stagewrite_create_table(relation, query, script) %}
@@ -36,7 +37,7 @@
   {% if needs_mark and not (is_marked and stagewrite_mark_build(relation, build_id, is_single_job_build, is_marked)) %}
     {# The rows are of an unknown build. It needs an id, or the next such build would leave the script ids unchanged. #}
     {% set build_id, is_single_job_build, definition = invocation_id, false, "" %}
-    {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}
+    {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'stagewrite.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}
     {% do stagewrite_mark_build(relation, build_id, false) %}
   {% endif %}
   {% if modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) %}
@@ -84,5 +85,5 @@
 {% macro stagewrite_get_reset_properties(relation) %}
   {% set existing = load_cached_relation(relation) %}
   {% set has_state = existing is not none and existing.is_table and "'dbt.build-id'" in run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
-  {{ return({"dbt.build-id": invocation_id, "dbt.build-job-id": ""} if has_state else {}) }}
+  {{ return({"dbt.build-id": invocation_id, "stagewrite.build-id": invocation_id, "dbt.build-job-id": ""} if has_state else {}) }}
 {% endmacro %}

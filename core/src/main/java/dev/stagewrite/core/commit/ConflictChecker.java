@@ -4,13 +4,16 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobPlan;
+import dev.stagewrite.core.job.PlannedBase;
 import dev.stagewrite.core.job.Rewrite;
+import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.ManifestDescriptor;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -86,9 +89,17 @@ record ConflictChecker(Job job, List<RangeRecord> ranges, CommitBase base) {
     if (rewrite != null) {
       return new RewriteChecker(job, rewrite, ranges).findDefinitionConflict(head);
     }
-    return plan.mode() == WriteMode.OVERWRITE
-            && baseVersion == plan.baseVersion()
-            && DefinitionChecker.isAltered(job, head.metadata())
+    if (baseVersion != plan.baseVersion()) {
+      return Optional.empty();
+    }
+    PlannedBase plannedBase = plan.base();
+    if (plan.mode() == WriteMode.APPEND
+        && plannedBase != null
+        && !Objects.equals(
+            plannedBase.buildId(), head.metadata().properties().get(TableProperties.BUILD_ID))) {
+      return Optional.of("was built again: its " + TableProperties.BUILD_ID + " changed");
+    }
+    return plan.mode() == WriteMode.OVERWRITE && DefinitionChecker.isAltered(job, head.metadata())
         ? Optional.of("its columns or its partitioning changed")
         : Optional.empty();
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotId null if the table had no snapshot
  * @param schemaJson null if it equals the job's schema
  * @param jsonColumns the paths of the fields that were declared JSON
+ * @param buildId the value of {@link TableProperties#BUILD_ID}; null if the table had none
  */
 public record PlannedBase(
     String tableUuid,
@@ -29,7 +30,8 @@ public record PlannedBase(
     int lastColumnId,
     int specId,
     @Nullable JsonNode schemaJson,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jsonColumns) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> jsonColumns,
+    @Nullable String buildId) {
 
   /** A stored plan omits an empty {@code jsonColumns}. */
   public PlannedBase {
@@ -48,7 +50,8 @@ public record PlannedBase(
         schema.sameSchema(SchemaParser.fromJson(jobDefinition.schemaJson()))
             ? null
             : Json.decodeValue(SchemaParser.toJson(schema).getBytes(UTF_8), JsonNode.class),
-        listJsonColumns(metadata));
+        listJsonColumns(metadata),
+        metadata.properties().get(TableProperties.BUILD_ID));
   }
 
   /** Returns the paths of the fields that {@code metadata} declares JSON. */

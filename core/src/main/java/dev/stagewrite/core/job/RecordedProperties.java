@@ -90,6 +90,7 @@ public final class RecordedProperties {
         && !StoredChecks.isCheckKey(key)
         && !key.startsWith(StoredChecks.SCOPE_PROPERTY_PREFIX)
         && !key.startsWith(TableProperties.JSON_COLUMN_PREFIX)
+        && !key.equals(TableProperties.BUILD_ID)
         && !key.equals(TableProperties.MAINTENANCE)
         && !key.equals(TableProperties.DELTA_ENCODINGS);
   }

@@ -31,6 +31,9 @@ public final class TableProperties {
   /** With the name of a string column or field, whether statements assign only JSON to it. */
   public static final String JSON_COLUMN_PREFIX = "stagewrite.json-column.";
 
+  /** Names a table's contents. An append commits only while it has the value at its planning. */
+  public static final String BUILD_ID = "stagewrite.build-id";
+
   private static final String FORMAT_VERSION = org.apache.iceberg.TableProperties.FORMAT_VERSION;
   private static final String PREFIX = "stagewrite.";
 
@@ -109,6 +112,7 @@ public final class TableProperties {
         throw createRefusal(key, value, "expected true or false");
       }
     } else if (key.startsWith(PREFIX)
+        && !key.equals(BUILD_ID)
         && (!StoredChecks.isCheckKey(key) || key.equals(CHECK_PREFIX))) {
       throw createRefusal(
           key,

@@ -16,6 +16,7 @@ import dev.stagewrite.core.maintenance.TableRepairer;
 import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestTable;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -73,6 +74,60 @@ class ChangedBaseTest {
     openJob("job", mode, () -> {});
     new VersionManager(fixture.table).rollBack(1, false);
     assertFailure(this::commitJob, CONFLICT, "'amount'", "--restart");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "COMPACT", "DELETE"})
+  void planWithoutBaseDoesNotUndoRollback(WriteMode mode) {
+    commitSchema("create", SCHEMA);
+    commitSchema("widen", createSchema(Types.LongType.get(), CITY, STREET));
+    openJob("job", mode, () -> {});
+    ReleasedFormat.removePlannedBase(fixture.table, "job");
+
+    new VersionManager(fixture.table).rollBack(1, false);
+
+    assertFailure(this::commitJob, CONFLICT, "'amount'", "--restart");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"APPEND", "OVERWRITE"})
+  void planWithoutBaseCommitsItsOwnSchemaChange(WriteMode mode) {
+    commitSchema("create", createSchema(Types.IntegerType.get(), CITY));
+    Schema schema = createSchema(Types.LongType.get(), CITY, STREET);
+    openJob("job", head -> defineJob(mode, schema));
+    ReleasedFormat.removePlannedBase(fixture.table, "job");
+
+    commitJob();
+
+    assertThat(fixture.table.loadHead().metadata().schema().sameSchema(schema)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendCommitsOnlyUnderItsBuildId(boolean isRolledBack) {
+    commitBuild("first");
+    commitBuild("second");
+    openJob("job", APPEND, () -> {});
+    openJob("concurrent", APPEND, () -> {});
+    openJob("rival", APPEND, () -> {});
+    new Committer(Job.load(fixture.table, "rival")).commitJob();
+    new Committer(Job.load(fixture.table, "concurrent")).commitJob();
+
+    if (isRolledBack) {
+      new VersionManager(fixture.table).rollBack(1, false);
+    } else {
+      commitBuild("third");
+    }
+
+    assertFailure(this::commitJob, CONFLICT, "stagewrite.build-id");
+  }
+
+  private void commitBuild(String buildId) {
+    JobDefinition definition =
+        defineJob(WriteMode.OVERWRITE, SCHEMA)
+            .withProperties(Map.of("stagewrite.build-id", buildId));
+    new Committer(new JobOpener(fixture.table).openJob(buildId, Map.of(), head -> definition).job())
+        .commitJob();
   }
 
   @ParameterizedTest
