@@ -293,6 +293,20 @@ final class CacheRecomputationTest {
     assertPublished(broadcastIntoRdd(base.where("flag")).union(base.where("NOT flag")));
   }
 
+  @Test
+  void knownIssueCheckpointAndItsSourceAreOneComputation() {
+    Dataset<Row> base = toDataFrame(createFlaggedRows());
+    int baseId = getLastPersistedId();
+    Dataset<Row> flagged = base.where("flag").localCheckpoint();
+    removePartition(baseId);
+
+    createWriter(flagged.union(base.where("NOT flag")), "overwrite").save(table.toString());
+
+    Row counts = readTable(spark, table).selectExpr("count(*)", "count(DISTINCT id)").first();
+    assertThatThrownBy(() -> assertThat(counts).hasToString("[2000,2000]"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private static Dataset<Row> createFlaggedCache() {
     Dataset<Row> base = addFlag(spark.range(0, 2000, 1, 2).toDF()).cache();
     base.count();
