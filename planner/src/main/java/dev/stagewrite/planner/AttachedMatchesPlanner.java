@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds the last join of a {@link PositionJoinPlanner}, if it can be {@link AttachedMatches}. */
 final class AttachedMatchesPlanner {
@@ -44,7 +43,11 @@ final class AttachedMatchesPlanner {
         continue;
       }
       Join dropping =
-          join.left() instanceof Join left && left.type() == JoinType.ANTI ? left : null;
+          join.left() instanceof Join left
+                  && left.type() == JoinType.ANTI
+                  && !left.conditions().isEmpty()
+              ? left
+              : null;
       Operator numbered = dropping == null ? join.left() : dropping.left();
       Exchange matches = findExchange(join.withInputs(numbered, join.right())).orElse(null);
       Exchange dropped = dropping == null ? null : findExchange(dropping).orElse(null);
@@ -95,19 +98,21 @@ final class AttachedMatchesPlanner {
                 requireNonNull(scan.sourceColumns().get(join.keys().get(0).rightColumn())))));
   }
 
-  /** Keeps the pairs without a position in {@code dropped}, and checks the others. */
+  /**
+   * Keeps the pairs without a position in {@code dropped}, and checks the others. A check is
+   * volatile, so DuckDB moves no later filter below it.
+   */
   private static String formatAntiJoin(
       String pairsSql, Exchange dropped, Function<StageQuery, String> printer) {
     JoinKey numbers = dropped.join().keys().get(0);
-    return "FROM (SELECT *, %s AS %s %s POSITIONAL JOIN (%s)) WHERE NOT (%s)"
+    return "FROM (SELECT *, %1$s AS %2$s %3$s POSITIONAL JOIN (%4$s)) WHERE CASE WHEN %1$s IS NULL THEN true ELSE NOT (%5$s) END"
         .formatted(
             numbers.rightColumn(),
             numbers.leftColumn(),
             pairsSql,
             printer.apply(StageQuery.of(dropped.scan())),
-            Stream.concat(
-                    Stream.of(numbers.rightColumn() + " IS NOT NULL"),
-                    dropped.join().conditions().stream().map(Expression::getSql))
+            dropped.join().conditions().stream()
+                .map(Expression::getSql)
                 .collect(Collectors.joining(" AND ")));
   }
 

@@ -193,6 +193,7 @@ class PositionJoinTest {
           true  | id    | SELECT n, payload, maximum FROM latest l LEFT JOIN s ON l.k = s.k AND weight > maximum
           true  | id    | SELECT n, payload FROM (FROM latest WHERE weight > 9) ANTI JOIN u USING (k)
           true  | id    | SELECT code::BIGINT AS number, payload, label FROM latest JOIN u USING (k)
+          true  | id    | SELECT n, payload FROM latest LEFT JOIN u USING (k) WHERE code::BIGINT > coalesce(maximum, 0)
           false | id    | SELECT n, payload, label FROM latest JOIN u ON code::BIGINT = u.k
           false | id    | SELECT n, payload, label FROM latest l JOIN u ON l.k = u.k AND code::BIGINT > maximum
           false | id    | SELECT n, payload, label FROM (FROM latest WHERE code::BIGINT > 9) JOIN u USING (k)

@@ -227,6 +227,11 @@ abstract class ColumnBuffer {
       validCount += (int) validBit;
     }
     fillValues(vector, size, selectedRows, context);
+    writeValidity(vector, size, validity);
+  }
+
+  /** {@code validity} has a set bit for each of the {@code size} rows that is not NULL. */
+  static void writeValidity(ByteBuffer vector, int size, long[] validity) {
     NativeFunction.VECTOR_ENSURE_VALIDITY_WRITABLE.call(vector);
     NativeFunction.VECTOR_GET_VALIDITY
         .callForBuffer(vector, (long) size)
