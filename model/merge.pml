@@ -46,6 +46,17 @@
 #define CAN_READ_MERGED (choice == MERGED && IS_MERGE_COMPLETE)
 #endif
 
+/* A merged object is on its worker and on two store nodes. A replicated one has at least these copies. */
+#define ON_WORKER 1
+#define ON_NODE(node) (2 << (node))
+#if defined(OMIT_STORED_COPIES_OF_MERGED_OBJECTS)
+#define NEW_COPIES ON_WORKER
+#elif defined(OMIT_SEPARATE_STORE_NODES)
+#define NEW_COPIES (ON_WORKER | ON_NODE(0))
+#else
+#define NEW_COPIES (ON_WORKER | ON_NODE(0) | ON_NODE(1))
+#endif
+
 mtype = { UNDECIDED, DIRECT, MERGED, IDLE, PUT_PRODUCER, PUT_REPLACEMENT, PUT_MERGE, PUT_RESULT };
 
 mtype choice = UNDECIDED;
@@ -53,6 +64,8 @@ byte producer_records[PRODUCER_COUNT], producer_objects[PRODUCER_COUNT]; /* the 
 byte merge_records[PRODUCER_COUNT * PARTITION_COUNT], merged_objects[PRODUCER_COUNT * PARTITION_COUNT];
 bool is_released[PRODUCER_COUNT], was_lost[PRODUCER_COUNT];
 byte result, fault_count;
+byte first_copies; /* the machines that have the object of MERGE(0, 0) */
+bool is_store_node_lost;
 
 inline end_attempt() { step = IDLE; index = 0; rows = 0 }
 
@@ -121,7 +134,12 @@ end:
 #endif
        end_attempt() }
   :: d_step { step == PUT_MERGE ->
-       if :: merge_records[index] == 0 -> merge_records[index] = rows; merged_objects[index] = rows :: else fi;
+       if
+       :: merge_records[index] == 0 ->
+          merge_records[index] = rows; merged_objects[index] = rows;
+          first_copies = (index == MERGE(0, 0) -> NEW_COPIES : first_copies)
+       :: else
+       fi;
        end_attempt() }
   :: d_step { step == PUT_RESULT ->
        assert(rows == 10 * producer_records[0] + producer_records[1]); /* P2, and the order of equal keys */
@@ -146,12 +164,20 @@ end:
   d_step { producer_objects[producer] = 0; is_released[producer] = true }
 }
 
+inline lose_copies(machine) {
+  first_copies = first_copies & ~machine;
+  if :: first_copies == 0 -> merged_objects[MERGE(0, 0)] = 0 :: else fi
+}
+
+/* Losing both nodes and the worker is a lost output, which stages.pml checks. */
+inline lose_store_node(node) {
+  !is_store_node_lost && first_copies != 0 -> is_store_node_lost = true; lose_copies(ON_NODE(node))
+}
+
 inline lose_worker(producer) {
   fault_count < FAULT_LIMIT && producer_objects[producer] != 0 ->
   fault_count++; producer_objects[producer] = 0; was_lost[producer] = true;
-#ifdef OMIT_REPLICATION_OF_MERGED_OBJECTS
-  merged_objects[MERGE(producer, 0)] = 0;
-#endif
+  lose_copies(ON_WORKER)
 }
 
 proctype FaultInjector() {
@@ -159,6 +185,8 @@ end:
   do
   :: d_step { lose_worker(0) }
   :: d_step { lose_worker(1) }
+  :: d_step { lose_store_node(0) }
+  :: d_step { lose_store_node(1) }
   od
 }
 

@@ -9,6 +9,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,12 +98,19 @@ final class CopyLocator {
   /** Chooses between an object's copies on a worker, which is preferred, and in the store. */
   private Optional<Location> chooseLocation(Location location, Set<Location> failedLocations) {
     ExchangeStorage storage = environment.exchange();
-    return failedLocations.contains(location)
-        ? storage.findEvictedCopy(location).filter(stored -> !failedLocations.contains(stored))
-        : storage
-            .findCachedCopy(location)
-            .filter(cached -> !failedLocations.contains(cached))
-            .or(() -> Optional.of(location));
+    return storage
+        .findCachedCopy(location)
+        .filter(cached -> !failedLocations.contains(cached))
+        .or(
+            () ->
+                ExchangeStorage.listStoredCopies(location).stream()
+                    .filter(copy -> !failedLocations.contains(copy))
+                    .min(Comparator.comparing(lostLocations::contains)))
+        .or(
+            () ->
+                storage
+                    .findEvictedCopy(location)
+                    .filter(stored -> !failedLocations.contains(stored)));
   }
 
   private @Nullable LocationHint findHint(ObjectRange recorded) {

@@ -32,7 +32,7 @@ public record StageCopies(
       return NONE;
     }
     if (stages.getPlan().stages().get(stageIndex).kind() == StageKind.MERGE) {
-      // Merged objects are replicated, and have no index.
+      // Merged objects outlive their workers, and have no index.
       return new StageCopies(Map.of(), LocationHint.listReplacements(job, stageIndex));
     }
     Map<Integer, Location> recorded =

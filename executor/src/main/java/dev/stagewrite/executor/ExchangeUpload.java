@@ -13,6 +13,7 @@ import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.engine.ChunkSource;
 import dev.stagewrite.exchange.ExchangeFile;
 import dev.stagewrite.exchange.ExchangeOutput;
@@ -138,14 +139,18 @@ final class ExchangeUpload implements BatchSink {
               current.rowCount(),
               current.description().withContent(current.payload()));
     } else if (current.rowCount() > 0) {
-      FileMetrics metrics = FileMetrics.ofRowCount(current.rowCount());
-
       location =
-          (allowsSingleCopy()
-                  ? attempt.writeReproducibleFile(current.payload(), metrics)
-                  : attempt.writeFile(current.payload(), metrics))
-              .location();
+          writeFile(current.payload(), FileMetrics.ofRowCount(current.rowCount())).location();
     }
+  }
+
+  private StagedFile writeFile(Payload payload, FileMetrics metrics) {
+    if (task.getStage().kind() == StageKind.MERGE && task.lostRecord() == null) {
+      return attempt.writeMergedFile(payload, metrics);
+    }
+    return allowsSingleCopy()
+        ? attempt.writeReproducibleFile(payload, metrics)
+        : attempt.writeFile(payload, metrics);
   }
 
   /**

@@ -35,7 +35,7 @@ public final class MergeStage {
         sink,
         producer.estimatedOutputBytes(),
         producer.estimatedOutputBytes(),
-        // Its objects are replicated, so a loss never reaches the stages before it.
+        // Its objects have several copies, so a loss does not reach the stages before it.
         Reproducibility.NONE,
         /* isOrderSensitive= */ true,
         StageHints.NONE);

@@ -80,6 +80,7 @@ class WorkerExchangeTest {
   private volatile Consumer<Location> beforeCoordinatorWrite = location -> {};
   private volatile Consumer<Location> beforeWorkerRequest = location -> {};
   private volatile boolean hasReadFromStore;
+  private boolean hasSeparateStoreNodes;
   private String amountSql = "amount";
   private String eventsSql = "events";
   private long batchSizeBytes = 300_000;
@@ -225,6 +226,44 @@ class WorkerExchangeTest {
     assertThat(hintOperations.contains(InterceptingObjectStore.Operation.PUT))
         .isEqualTo(lossStageIndex == 1);
     assertThat(storedExchangeObjects).isNotEmpty().noneMatch(ExchangeStorage::hasSingleCopy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, ''", "true, ''", "true, 0", "true, 1", "false, 01", "true, 01"})
+  void mergedObjectIsRecomputedOnlyIfItsWorkerAndBothSingleCopiesAreLost(
+      boolean isWorkerLost, String lostCopyIndexes) throws Exception {
+    System.setProperty(SizingSettings.MERGE_THRESHOLD_PROPERTY, "1");
+    resources.push(() -> System.clearProperty(SizingSettings.MERGE_THRESHOLD_PROPERTY));
+    hasSeparateStoreNodes = true;
+    batchSizeBytes = 700_000;
+    WorkerServer connection = startWorker(ClusterFixture.TOKEN);
+    startWorker(ClusterFixture.TOKEN);
+    List<List<Location>> pairs = new CopyOnWriteArrayList<>();
+    interceptedStageIndex = 2;
+    beforeSecondStage =
+        () -> {
+          storedExchangeObjects.stream()
+              .map(ExchangeStorage::listStoredCopies)
+              .filter(copies -> copies.size() == 2)
+              .forEach(pairs::add);
+          for (int copyIndex : lostCopyIndexes.chars().map(Character::getNumericValue).toArray()) {
+            cluster
+                .getEnvironment()
+                .store()
+                .deleteObjects(pairs.stream().map(copies -> copies.get(copyIndex)).toList());
+          }
+          if (isWorkerLost) {
+            connection.close();
+            servers.get(0).close();
+          }
+        };
+
+    runJob();
+
+    assertThat(pairs).isNotEmpty();
+    assertThat(hasReadFromStore).isEqualTo(isWorkerLost);
+    assertThat(hintOperations.contains(InterceptingObjectStore.Operation.PUT))
+        .isEqualTo(isWorkerLost && lostCopyIndexes.length() == 2);
   }
 
   @Test
@@ -385,6 +424,11 @@ class WorkerExchangeTest {
                   hasReadFromStore = true;
                 }
                 return request.apply(cluster.getEnvironment().store());
+              }
+
+              @Override
+              public boolean hasSeparateNodes(Location first, Location second) {
+                return hasSeparateStoreNodes;
               }
             });
     ExchangeServer server =

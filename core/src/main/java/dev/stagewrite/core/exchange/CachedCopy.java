@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.storage.Location;
 import java.util.Optional;
 
-/** Names the copy on a worker's disk of an object that is also replicated in the store. */
+/** Names the copy on a worker's disk of an object that survives the loss of any store node. */
 public final class CachedCopy {
   /** The object's key is the location of its cached copy with this suffix. */
   static final String SUFFIX = ".cached";
@@ -28,6 +28,6 @@ public final class CachedCopy {
         ? Optional.of(
             LOCATIONS.get(
                 stored, unused -> new Location(uri.substring(0, uri.length() - SUFFIX.length()))))
-        : Optional.empty();
+        : CopyPair.findPair(stored).map(pair -> LOCATIONS.get(stored, unused -> pair.cached()));
   }
 }

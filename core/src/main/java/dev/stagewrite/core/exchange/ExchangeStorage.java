@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +114,8 @@ public final class ExchangeStorage {
 
   /** Returns whether the failure of one node can lose the object. */
   public static boolean hasSingleCopy(Location location) {
-    return location.uri().endsWith(ObjectStore.SINGLE_COPY_SUFFIX)
+    return (location.uri().endsWith(ObjectStore.SINGLE_COPY_SUFFIX)
+            && CopyPair.findPair(location).isEmpty())
         || WorkerAddress.findHolder(location).isPresent();
   }
 
@@ -142,30 +145,65 @@ public final class ExchangeStorage {
           createKey.apply(
               worker.settings().address().toSuffix() + (isReplicated ? CachedCopy.SUFFIX : ""),
               isReplicated ? payload.getSizeBytes() : 0);
-      try {
-        worker
-            .directory()
-            .writeFile(
-                owner,
-                new ExchangeDirectory.LocalObject(
-                    CachedCopy.findLocation(location).orElse(location), isReplicated),
-                payload);
-        isFallingBack.set(false);
+      Location local = CachedCopy.findLocation(location).orElse(location);
+      if (writeLocalObject(
+          owner, new ExchangeDirectory.LocalObject(local, isReplicated), payload)) {
         if (isReplicated) {
           store.putObject(location, payload, WriteCondition.NONE);
         }
         return location;
-      } catch (IOException e) {
-        if (!isFallingBack.getAndSet(true)) {
-          LOGGER.warn(
-              "Exchange data goes to the store instead of the local disk: {}", e.toString());
-        }
       }
     }
     Location location =
         createKey.apply(isReplicated ? "" : ObjectStore.SINGLE_COPY_SUFFIX, payload.getSizeBytes());
     store.putObject(location, payload, WriteCondition.NONE);
     return location;
+  }
+
+  /**
+   * Writes a merged object to this worker's disk and as two single copies, and returns its
+   * location. Returns empty if the object must be replicated instead.
+   *
+   * @param createKey returns an unused key of the attempt that ends with the given suffix
+   */
+  public Optional<Location> writeCopyPair(
+      ObjectStore store,
+      Parallelism parallelism,
+      ExchangeDirectory.Owner owner,
+      Function<String, Location> createKey,
+      Payload payload) {
+    if (worker == null
+        || worker.settings().mode() != ExchangeMode.WORKERS
+        || payload.getSizeBytes() <= REPLICATED_LIMIT_BYTES) {
+      return Optional.empty();
+    }
+    Location cached = createKey.apply(worker.settings().address().toSuffix());
+    CopyPair pair = CopyPair.selectPair(store, cached, payload.getSizeBytes()).orElse(null);
+    if (pair == null
+        || !writeLocalObject(owner, new ExchangeDirectory.LocalObject(cached, true), payload)) {
+      return Optional.empty();
+    }
+    return Optional.of(pair.uploadCopies(store, parallelism, payload));
+  }
+
+  /** Returns whether this worker's disk has accepted the object. */
+  private boolean writeLocalObject(
+      ExchangeDirectory.Owner owner, ExchangeDirectory.LocalObject object, Payload payload) {
+    try {
+      requireNonNull(worker).directory().writeFile(owner, object, payload);
+      isFallingBack.set(false);
+      return true;
+    } catch (IOException e) {
+      if (!isFallingBack.getAndSet(true)) {
+        LOGGER.warn("Exchange data goes to the store instead of the local disk: {}", e.toString());
+      }
+      return false;
+    }
+  }
+
+  /** Returns the locations at which the store has the object that a record or a hint names. */
+  public static List<Location> listStoredCopies(Location location) {
+    return CopyPair.findPair(location).map(CopyPair::listStoredCopies).orElse(List.of(location));
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.stagewrite.core.job;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
@@ -101,26 +100,51 @@ public final class Attempt {
         : writeFile(payload, metrics);
   }
 
+  /**
+   * Writes the object of a merge batch, which survives the loss of any workers and one store node
+   * (rule 30).
+   */
+  public StagedFile writeMergedFile(Payload payload, FileMetrics metrics) {
+    int fileIndex = startFile();
+    Table table = job.getTable();
+    Location location =
+        table
+            .getEnvironment()
+            .exchange()
+            .writeCopyPair(
+                table.getStore(),
+                table.getEnvironment().parallelism(),
+                job.getExchangeOwner(layout.stageIndex()),
+                suffix -> createKey(fileIndex, suffix, 0),
+                payload)
+            .orElseGet(() -> writeExchangeObject(fileIndex, payload, false));
+    return addFile(location, payload, metrics);
+  }
+
   private boolean writesExchangeData() {
     return !layout.isPublished() && layout.generation() != 0;
   }
 
   private StagedFile writeExchangeFile(
       Payload payload, FileMetrics metrics, boolean isReproducible) {
-    int fileIndex = startFile();
+    return addFile(writeExchangeObject(startFile(), payload, isReproducible), payload, metrics);
+  }
+
+  private Location writeExchangeObject(int fileIndex, Payload payload, boolean isReproducible) {
     Table table = job.getTable();
-    ExchangeDirectory.Owner owner = job.getExchangeOwner(layout.stageIndex());
-    Location location =
-        table
-            .getEnvironment()
-            .exchange()
-            .writeObject(
-                table.getStore(),
-                owner,
-                (suffix, storedBytes) -> createKey(fileIndex, suffix, storedBytes),
-                payload,
-                isReproducible,
-                job.getKnownBatchCount(layout.stageIndex()).orElse(0));
+    return table
+        .getEnvironment()
+        .exchange()
+        .writeObject(
+            table.getStore(),
+            job.getExchangeOwner(layout.stageIndex()),
+            (suffix, storedBytes) -> createKey(fileIndex, suffix, storedBytes),
+            payload,
+            isReproducible,
+            job.getKnownBatchCount(layout.stageIndex()).orElse(0));
+  }
+
+  private StagedFile addFile(Location location, Payload payload, FileMetrics metrics) {
     StagedFile file =
         new StagedFile(location, payload.getSizeBytes(), payload.getCrc32c(), metrics);
     files.add(file);

@@ -49,6 +49,12 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean hasSeparateNodes(Location first, Location second) {
+    ObjectStore store = findPlacementStore(first);
+    return store != null && store.hasSeparateNodes(first, second);
+  }
+
+  @Override
   public Optional<StoredObject> getObject(Location location) {
     return intercept(Operation.GET, location, store -> store.getObject(location));
   }

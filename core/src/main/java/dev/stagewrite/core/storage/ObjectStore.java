@@ -142,6 +142,14 @@ public interface ObjectStore {
   }
 
   /**
+   * Returns whether it is known that no node can hold both objects, whichever node receives them.
+   * Sends no request.
+   */
+  default boolean hasSeparateNodes(Location first, Location second) {
+    return false;
+  }
+
+  /**
    * Refuses {@code location} if the user of this store may not read it. A cache that users share
    * calls it before it answers.
    */

@@ -27,7 +27,8 @@ public final class Payload {
     /** The object is not read soon, so it need not stay in memory. */
     BYPASS_CACHE,
     /** The write is a step towards deleting data, so it may use the reserve of a full store. */
-    USE_RESERVE
+    USE_RESERVE,
+    ABANDON_IF_SLOW
   }
 
   private Payload(List<ByteBuffer> buffers) {
@@ -82,6 +83,18 @@ public final class Payload {
   /** Returns the same content with the hint that a full store should still accept it. */
   public Payload withReserveAccess() {
     return new Payload(this, Hint.USE_RESERVE);
+  }
+
+  /**
+   * Returns the same content for a write that the caller can repeat under another name. If its node
+   * is much slower than the others, {@link ObjectStore#putObject} returns empty and stores nothing.
+   */
+  public Payload withAbandonment() {
+    return new Payload(this, Hint.ABANDON_IF_SLOW);
+  }
+
+  boolean allowsAbandonment() {
+    return hints.contains(Hint.ABANDON_IF_SLOW);
   }
 
   public boolean bypassesCache() {

@@ -89,6 +89,15 @@ record PlacementHint(
     return keyHash % groupCount == (position + shift) % groupCount;
   }
 
+  /** Returns whether the groups of two keys have no member in common. */
+  boolean hasSeparateNodes(int firstKeyHash, int secondKeyHash) {
+    if (groupCount == 0) {
+      return false;
+    }
+    int distance = Math.floorMod(firstKeyHash - secondKeyHash, groupCount);
+    return Math.min(distance, groupCount - distance) >= REPLICA_COUNT;
+  }
+
   Role getRole(int keyHash) {
     if (groupCount == 0) {
       return Role.REPLICA;

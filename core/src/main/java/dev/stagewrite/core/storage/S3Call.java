@@ -100,6 +100,10 @@ final class S3Call {
     return hints;
   }
 
+  boolean allowsAbandonment() {
+    return payload != null && payload.allowsAbandonment();
+  }
+
   S3Call setDocument(Payload document) {
     return setPayload(document, S3Settings.UploadChecksum.MD5)
         .setHeader("content-type", "application/xml");

@@ -226,6 +226,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean hasSeparateNodes(Location first, Location second) {
+    return transport
+        .findPlacement(first.getBucket())
+        .hasSeparateNodes(
+            PlacementHint.computeKeyHash(first), PlacementHint.computeKeyHash(second));
+  }
+
+  @Override
   public ListPage listPage(Location prefix, Depth depth, @Nullable String token) {
     return requestPage(
         prefix,

@@ -144,7 +144,7 @@ final class S3Router {
   /** Returns null if the attempt must not be abandoned for its speed. */
   @Nullable TransferMonitor createMonitor(
       List<S3Endpoint> endpoints, S3Call call, History history) {
-    if (!isMovable(call) || history.moveCount == MAXIMUM_MOVE_COUNT) {
+    if (!(isMovable(call) || call.allowsAbandonment()) || history.moveCount == MAXIMUM_MOVE_COUNT) {
       return null;
     }
     if (call.payload == null) {
@@ -155,7 +155,7 @@ final class S3Router {
           history.moveCount,
           () -> findDownloadRate(history.moveCount));
     }
-    return isBalancedUpload(call)
+    return call.writtenBytes >= UploadBalancer.MINIMUM_BYTES
         ? new TransferMonitor(
             System::nanoTime,
             Direction.UPLOAD,

@@ -93,7 +93,7 @@ final class S3Transport implements AutoCloseable {
 
   /**
    * Returns what {@code reader} makes of the response, or empty for one of the call's expected
-   * statuses.
+   * statuses and for an upload that its payload allowed to abandon.
    */
   <T> Optional<T> sendCall(S3Call call, ResponseReader<T> reader) {
     List<S3Endpoint> endpoints = getEndpoints(call.location);
@@ -118,6 +118,9 @@ final class S3Transport implements AutoCloseable {
               return sendPacedAttempt(endpoint, call, reader, attempts);
             } catch (SlowTransferException e) {
               LOGGER.debug("{} leaves the slow endpoint {}", call, endpoint.host);
+              if (call.allowsAbandonment()) {
+                return Optional.empty();
+              }
               attempts.history.busyEndpoint = endpoint;
               attempts.history.moveCount++;
             }

@@ -122,6 +122,18 @@ class LoadedNodeTest {
   }
 
   @Test
+  void slowUploadOfSingleCopyEndsIfItsPayloadAllowsThat() throws IOException {
+    Location location = Location.of("bucket", "key" + ObjectStore.SINGLE_COPY_SUFFIX);
+    stallsNextTransfer.set(true);
+    try (S3ObjectStore store = startStore()) {
+      Payload payload = LARGE_PAYLOAD.withAbandonment();
+      assertThat(store.putObject(location, payload, WriteCondition.NONE)).isEmpty();
+      assertThat(transferNodeIndexes).hasSize(1);
+      assertThat(store.putObject(location, payload, WriteCondition.NONE)).isPresent();
+    }
+  }
+
+  @Test
   void readUsesOnlyReplicasAndLeavesSlowOne() throws IOException {
     try (S3ObjectStore store = startStore()) {
       store.readBytes(getLocation(3), null, 0, content.length);

@@ -47,4 +47,24 @@ class PlacementHintTest {
       }
     }
   }
+
+  @Test
+  void groupsAreSeparateExactlyIfTheyShareNoMember() {
+    assertThat(PlacementHint.ABSENT.hasSeparateNodes(0, 3)).isFalse();
+    for (int nodeCount = 1; nodeCount <= 9; nodeCount++) {
+      PlacementHint hint = PlacementHint.predictHint(0, nodeCount);
+      for (int firstHash = 0; firstHash < 20; firstHash++) {
+        for (int secondHash = 0; secondHash < 20; secondHash++) {
+          boolean hasCommonNode = false;
+          for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
+            PlacementHint node = PlacementHint.predictHint(nodeIndex, nodeCount);
+            hasCommonNode |=
+                node.getRole(firstHash) != Role.FORWARDER
+                    && node.getRole(secondHash) != Role.FORWARDER;
+          }
+          assertThat(hint.hasSeparateNodes(firstHash, secondHash)).isEqualTo(!hasCommonNode);
+        }
+      }
+    }
+  }
 }
