@@ -12,6 +12,9 @@ without a number that DuckDB would respell pays one regular expression. A transf
 numeric parts and its errors stay DuckDB's. `json_each` and `json_tree` move into a subquery that restores `value`, `atom` and `type`, which
 costs their hidden columns `json`, `root` and `rowid`. `json_normalize` and `json_merge_patch_diff` compare numbers, so only those of 17 or more characters are marked.
 
+**Cost.** Whole `sql` commands over 4,000,000 documents of four keys, of which a tenth have a respelled amount, on 8 shared cores under other load, three alternating
+runs. Summing over `json_each` took 4.6 to 7.1 s before, and 6.7 to 8.7 s now. `from_json` with a text field took 1.6 to 1.9 s, and 2.5 to 2.6 s now.
+
 **What remains.** The plan has no types for the body of a lambda. There, a cast of JSON to a nested type, and a struct or list with JSON inside `to_json`, still round. So does a cast of JSON to `VARIANT`.
 
 **Test.** The `json_functions` cases of `rewrites.txt`, `JsonNumberGuardTest`, and `AssignmentTest.mapOfTextGetsNumbersOfJsonValue`.
