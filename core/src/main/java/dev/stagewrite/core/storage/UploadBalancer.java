@@ -25,6 +25,9 @@ final class UploadBalancer {
   /** An unresponsive node counts as if it had a backlog of this many further uploads. */
   private static final int UNRESPONSIVE_UPLOAD_COUNT = 16;
 
+  /** A node is slow if the median node receives an upload this many times faster. */
+  private static final int SLOW_RATE_FACTOR = 3;
+
   /** An older report would send the uploads of many clients to the same idle nodes. */
   private static final Duration BACKLOG_LIFETIME = Duration.ofMillis(200);
 
@@ -60,16 +63,26 @@ final class UploadBalancer {
   /** Every replica receives the object, and the one with the least to forward sends it on. */
   private static long computeCost(List<S3Endpoint> endpoints, Location location, long sizeBytes) {
     List<S3Endpoint> receivers = streamReceivers(endpoints, location).toList();
+    // An upload continues without one slow replica, but not without the holder of its single copy.
+    boolean isBlocked = receivers.stream().allMatch(endpoint -> isSlow(endpoints, endpoint));
     return receivers.stream()
             .mapToLong(
                 endpoint ->
                     endpoint.getLoad().incomingBytes()
-                        + (endpoint.isUnresponsive() ? UNRESPONSIVE_UPLOAD_COUNT * sizeBytes : 0))
+                        + (isBlocked || endpoint.isUnresponsive()
+                            ? UNRESPONSIVE_UPLOAD_COUNT * sizeBytes
+                            : 0))
             .sum()
         + receivers.stream()
             .mapToLong(endpoint -> endpoint.getLoad().outgoingBytes())
             .min()
             .orElse(0);
+  }
+
+  private static boolean isSlow(List<S3Endpoint> endpoints, S3Endpoint endpoint) {
+    double rate = (double) endpoint.getLoad().bytesPerSecond();
+    return endpoint.isDegraded()
+        || (rate > 0 && SLOW_RATE_FACTOR * rate < findReportedRate(endpoints).orElse(0));
   }
 
   /** Waits briefly for current reports of the nodes that would receive {@code locations}. */

@@ -32,6 +32,8 @@ class LoadedNodeTest {
   private final AtomicBoolean stallsNextTransfer = new AtomicBoolean();
   private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
 
+  private volatile int slowNodeIndex = -1;
+
   @AfterEach
   void stopNodes() {
     testEnd.complete(true);
@@ -65,8 +67,11 @@ class LoadedNodeTest {
           .getResponseHeaders()
           .add(
               LoadReport.HEADER_NAME,
-              "v1 in=%d out=%d rate=100000000"
-                  .formatted(incomingBytes[nodeIndex], outgoingBytes[nodeIndex]));
+              "v1 in=%d out=%d rate=%d"
+                  .formatted(
+                      incomingBytes[nodeIndex],
+                      outgoingBytes[nodeIndex],
+                      nodeIndex == slowNodeIndex ? 5_000_000 : 100_000_000));
       exchange.sendResponseHeaders(404, -1);
       return;
     }
@@ -80,8 +85,12 @@ class LoadedNodeTest {
   }
 
   private static Location getLocation(int groupIndex) {
+    return getLocation(groupIndex, "");
+  }
+
+  private static Location getLocation(int groupIndex, String suffix) {
     return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> Location.of("bucket", "key" + index))
+        .mapToObj(index -> Location.of("bucket", "key" + index + suffix))
         .filter(location -> PlacementHint.computeKeyHash(location) % NODE_COUNT == groupIndex)
         .findFirst()
         .orElseThrow();
@@ -100,6 +109,21 @@ class LoadedNodeTest {
     try (S3ObjectStore store = startStore()) {
       assertThat(selectAmongGroups(store, LARGE_PAYLOAD.getSizeBytes())).isEqualTo(getLocation(3));
       assertThat(selectAmongGroups(store, 1 << 20)).isEqualTo(getLocation(0));
+    }
+  }
+
+  @Test
+  void singleCopyAvoidsSlowNodeAlthoughItHasLessBacklog() throws IOException {
+    slowNodeIndex = 0;
+    incomingBytes[3] = 200_000_000;
+    Location alternative = getLocation(3, ObjectStore.SINGLE_COPY_SUFFIX);
+    try (S3ObjectStore store = startStore()) {
+      assertThat(
+              store.selectLocation(
+                  getLocation(0, ObjectStore.SINGLE_COPY_SUFFIX),
+                  () -> alternative,
+                  LARGE_PAYLOAD.getSizeBytes()))
+          .isEqualTo(alternative);
     }
   }
 
