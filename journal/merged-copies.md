@@ -24,3 +24,33 @@ The producers are released after the merge, so losing every copy of one object r
 - **An exchange by table partition keeps its direct partition count.** It got the coarse count of a merge that its large reads then made unnecessary, which left the last stage few batches in a dry run.
 
 The cost: a read whose worker and first store node are both dead waits 5 s until the store declares that copy lost. Two dead store nodes and a lost worker can now lose an object wherever the nodes are; replicated, only neighbours stopped a job.
+
+## Measurements
+
+One heavily loaded machine ran 4 workers of one slot and 6 store nodes, each node in a network namespace with a link of 50 MB/s. The input was 2 GB of `benchmarks/large/surcharges.sql`, with 4% replays.
+The variants of a comparison alternated three times, after a warm-up. Checksums were read after the last runs of the first comparison and after every run with a fault, and were the oracle's.
+
+| Comparison | Before, s | After, s |
+|---|---|---|
+| 6ca759f1 and this change, with `size-scale=5000` and `--batch-size 380MB`. It includes the changes to uploads and scans between them | 56.7, 55.1, 54.6 | 37.5, 34.4, 36.4 |
+| The two single copies alone, with `merge-threshold-bytes=100000000`: the job | 33.5, 31.7, 34.9 | 29.6, 28.0, 27.0 |
+| The same: the merge of the keys, which shares the store with a scan and another merge | 8.6, 8.5, 10.0 | 6.6, 6.0, 5.2 |
+| Direct, and merged with that threshold | 24.4, 22.8, 23.6 | 28.7, 29.1, 29.2 |
+
+So three merges cost 1.23 times the direct time here, and still wait for the store's links. The smaller merge batches were not timed alone.
+
+| Fault in the merged job, once each; the worker restarts at once | Seconds |
+|---|---|
+| A worker and a store node are killed when a merge starts | 37.5 |
+| The same when the join starts | 40.7, of which about 6 wait for the dead node's copies |
+| A worker and both nodes of a third of the pairs are killed when the join starts. An earlier build, which took 35 s without faults | 72.3; the lost objects were recomputed from the input |
+| One node receives only 3 MB/s | 35.9 |
+
+A dead node is a sixth of this store, and the restarted worker is cold, so these overstate the cost on 72 nodes. No run lost the coordinator.
+
+## Not built
+
+- **Smaller first batches in the last stage.** Quartering one batch for every fourth slot starts the uploads 3.5 s earlier, but gives the store only 6% of the output. That saves about 1.6 s of 129 for 190 small files (calculated).
+- **A merge without DuckDB.** A merge batch already computes about 80 MB/s, which is less time than its uploads take.
+- **A merge stage for the join's result at 1 TB on 600 slots.** A dry run gives it none, because the planner tests twice the estimated size, at which reads are not small. Its 5,200 consumers then send about 3 million requests of
+  about 30 KB. By calculation, those cost about as much as the merge.
