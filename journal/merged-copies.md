@@ -22,6 +22,7 @@ The producers are released after the merge, so losing every copy of one object r
 - **A slow upload is abandoned and renamed.** A single copy cannot move to another replica, and the scheduler does not duplicate attempts while many wait for the store.
 - **`--batch-size` no longer enlarges merge batches.** `stagewrite.merge-threshold-bytes` forces a merge without changing any batch size.
 - **An exchange by table partition keeps its direct partition count.** It got the coarse count of a merge that its large reads then made unnecessary, which left the last stage few batches in a dry run.
+- **A direct exchange below the threshold has at most 12.5 million segments.** In a dry run of 1 TB on 600 slots, a narrow scan of 191 GB got 4,800 partitions for its whole files, and an index of 750 MB (calculated). It now gets 2,400.
 
 The cost: a read whose worker and first store node are both dead waits 5 s until the store declares that copy lost. Two dead store nodes and a lost worker can now lose an object wherever the nodes are; replicated, only neighbours stopped a job.
 

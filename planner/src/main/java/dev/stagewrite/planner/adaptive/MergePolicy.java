@@ -100,12 +100,7 @@ record MergePolicy(ExchangeSizer sizer) {
     if (!plan.hasMergeStage(stageIndex)
         || !(stage.sink() instanceof ExchangeSink sink)
         || sink.keyColumns().isEmpty()) {
-      return separateSplits(
-          plan,
-          stageIndex,
-          sizer.assignPartitionCount(
-              stage, sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount()),
-          sizes);
+      return separateSplits(plan, stageIndex, assignDirectCount(stage, sizes), sizes);
     }
     int readerCount =
         countReaders(
@@ -116,6 +111,27 @@ record MergePolicy(ExchangeSizer sizer) {
     return stage.withSink(
         sink.withPartitionCount(
             chooseCoarseCount(sizes, readerCount, feedsTablePartitions(plan, stageIndex))));
+  }
+
+  /**
+   * A scan's {@code inputBytes} include the columns that it does not read. If those that it reads
+   * are too small for a merge, its index gets the limit of an exchange that may stay direct.
+   */
+  StagePlan assignDirectCount(StagePlan stage, ProducerSizes sizes) {
+    StagePlan sized =
+        sizer.assignPartitionCount(
+            stage, sizes.inputBytes(), sizes.outputBytes(), sizes.batchCount());
+    long maximumBytes =
+        StageGraph.limitEstimate(Math.max(stage.estimatedInputBytes(), sizes.outputBytes()));
+    if (!(sized.sink() instanceof ExchangeSink sink)
+        || needsMerge(maximumBytes, sizes.batchCount(), 1)) {
+      return sized;
+    }
+    int count = sink.partitionCount();
+    while ((long) count * sizes.batchCount() > MAXIMUM_SEGMENT_COUNT) {
+      count /= 2;
+    }
+    return sized.withSink(sink.withPartitionCount(count));
   }
 
   /** Such an exchange stays direct at any size while its reads are large. */
