@@ -143,7 +143,7 @@ final class S3Router {
 
   /** Returns null if the attempt must not be abandoned for its speed. */
   @Nullable TransferMonitor createMonitor(
-      List<S3Endpoint> endpoints, S3Call call, History history) {
+      List<S3Endpoint> endpoints, S3Endpoint endpoint, S3Call call, History history) {
     if (!(isMovable(call) || call.allowsAbandonment()) || history.moveCount == MAXIMUM_MOVE_COUNT) {
       return null;
     }
@@ -153,7 +153,10 @@ final class S3Router {
           Direction.DOWNLOAD,
           call.readBytes,
           history.moveCount,
-          () -> findDownloadRate(history.moveCount));
+          () ->
+              hasAlternative(endpoints, endpoint, call)
+                  ? findDownloadRate(history.moveCount)
+                  : OptionalDouble.empty());
     }
     return call.writtenBytes >= UploadBalancer.MINIMUM_BYTES
         ? new TransferMonitor(
@@ -161,8 +164,24 @@ final class S3Router {
             Direction.UPLOAD,
             call.writtenBytes,
             history.moveCount,
-            () -> findUploadRate(endpoints, call.location))
+            () ->
+                call.allowsAbandonment() || hasAlternative(endpoints, endpoint, call)
+                    ? findUploadRate(endpoints, call.location)
+                    : OptionalDouble.empty())
         : null;
+  }
+
+  /** If the other replicas have failed or are overloaded, a repetition would only waste bytes. */
+  private static boolean hasAlternative(
+      List<S3Endpoint> endpoints, S3Endpoint current, S3Call call) {
+    int keyHash = PlacementHint.computeKeyHash(call.location);
+    return endpoints.stream()
+        .anyMatch(
+            other ->
+                !other.equals(current)
+                    && other.getPlacement().getRole(keyHash) != Role.FORWARDER
+                    && !other.isUnresponsive()
+                    && !other.pacer.isActive());
   }
 
   private OptionalDouble findDownloadRate(int moveCount) {

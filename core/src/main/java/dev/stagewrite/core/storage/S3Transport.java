@@ -264,7 +264,7 @@ final class S3Transport implements AutoCloseable {
     endpoint.activeRequestCount.incrementAndGet();
     StallTimer timer = new StallTimer(System::nanoTime, request, timeout, liveness);
     TransferMonitor monitor =
-        router.createMonitor(getEndpoints(call.location), call, attempts.history);
+        router.createMonitor(getEndpoints(call.location), endpoint, call, attempts.history);
     timer.setMonitor(monitor);
     try (timer) {
       attachPayload(request, call, timer);
