@@ -38,6 +38,8 @@ The links and the first computation need about 15.5 s for the writes, and 16 s f
 - **A slow node still costs the reads 21 to 31%.** It is a fifteenth of this store, and its two neighbors each send a quarter more. The slow node repairs its copies after the writes, in 13 s once its link is restored.
 - Healthy reads were within 13% of their limit, so the transfer window and the pacer cost at most that. The run did not have 48 reads for each node, as 600 workers could.
 
+With the nodes' own chunks, nine links of 100 MB/s and 27 workers, 54 files of about 55 MB took 15.3 s, and 13.9 s with one link at 5 MB/s (one run each, the first on a new store). The limit is about 12 s.
+
 `benchmarks/large/surcharges.sql` ran once in each case, with 48 million events, four workers and nine nodes. All four runs had the oracle's checksum. With a slow node, the second scan took 18.3 s instead of 85.6 s,
 and the write 13.4 s instead of 25.5 s. Without one, the write took 9.3 s instead of 10.8 s.
 
@@ -54,3 +56,4 @@ and the write 13.4 s instead of 25.5 s. Without one, the write took 9.3 s instea
 In `store-overload-table`, the 15 s after the load on one object of 4 MiB rises 50-fold moved 26 to 29 MB/s instead of 33 to 35. The likely cause is that reads which have all become slow at once are abandoned.
 A transfer now stays while the other replicas refuse requests. That restored the row with 1 MiB (29.8 to 36.3 MB/s, against 37.7; one run each), but not this one. Neither did ranking a refusing node as degraded,
 nor staying while the others are marked as slow. The large writes were unchanged at ten times their load, and no request failed.
+A run that started at 50 times the load and lasted 50 s moved 37.7 MB/s, against 31.3 with the old client (one run each), so the loss seems confined to a sudden rise.
