@@ -19,7 +19,7 @@ import java.util.Optional;
 /**
  * Drops probe rows before their exchange if an inequality of the join is false for every build row.
  * For {@code a > b}, earlier stages compute {@code min(b)} over the build side. The statistics only
- * decide whether that is worthwhile (journal/position-join.md).
+ * decide whether that is worthwhile (journal/busy-stages.md).
  */
 record JoinBoundsPlanner(
     ExpressionFactory factory, ExchangePlanner exchanges, AggregatePlanner aggregates) {

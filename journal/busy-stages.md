@@ -1,0 +1,58 @@
+# The busy stages of the large job
+
+## Problem
+
+The five stages of `surcharges.sql` before its write took 85 s on 308 GB, with the workers busy throughout. On 16 separate workers, the tunnels took a tenth of
+their CPU time, so most of it is computation.
+
+## Method
+
+16 files of 6 million events, one worker of 4 slots with the heap of a slot of 4 GB, and the store in another process. A patched build forced the partition count, and compressed strings as
+on a network. 1,024 partitions give the producers the work of the large run; 5 or 11 give the consumers its partition sizes. Figures are CPU seconds of the worker, in alternating runs after one
+warm-up. The machine had a load of 20 to 50 on 32 vCPUs, and equal runs differ by up to 20%. The checksum was right in the one checked run each of the old build and of the final one.
+
+## Changes
+
+| Build, with 1,024 partitions | Job | The stages before the write | Join's exchange, MB |
+|---|---|---|---|
+| `6ca759f1` | 65.3, 64.8, 67.7 | 56.3, 56.1, 55.7 | 668 |
+| The join does not wait for the deduplication; constant columns; sized arrays | 61.6, 54.5, 63.3 | 50.8, 44.7, 53.7 | 688 |
+| `6ca759f1`, in a second series | 67.4, 59.8, 67.5 | 57.4, 51.2, 56.7 | 668 |
+| The second row, and the bound | 68.0, 59.7, 60.0 | 57.9, 49.6, 49.8 | 349 |
+| Those, runs by occupied partitions, and the chains | 57.6, 53.6, 50.4 | 47.1, 44.0, 41.4 | 349 |
+
+So the stages take a fifth less, and the runs resolve the single changes only roughly. The figures below that come from a profile are from one run each.
+
+- **The join does not wait for the deduplication.** Its scan read the deduplication's key only to check the outranked positions, and DuckDB's anti join took 2.6 s. Now it sends the outranked rows too, and the
+  last scan drops them. That stage and the ranking also overlap. The planner requires that no expression of the first scan or the join can fail, since one machine would not evaluate it for an
+  outranked row, and that the statistics suggest at most 1.1 rows for each key. They can miss keys that repeat only across files. The join then receives all those rows; that loss was not measured.
+- **Every outranked position is still checked.** The first form dropped rows after the matches were attached, which checked only the quarter that had a match. The scan now decodes both sets of rows, and pairs
+  each exchange with them by position.
+- **A bound from the build side.** For `weight > declared`, no row at or below `min(declared)` has a match. Here that is half of the rows; the gain depends entirely on the data. An aggregate computes the bound, so wrong
+  statistics cost only time. Only a position join gets it, because a wide scan would lose its [direct path](direct-scan.md) if the estimate were wrong.
+- **The form of that filter matters.** In DuckDB, on 30 million rows, a constant took 3.1 ns for each row, a semi join to the bound 12.4, an inner join 7.7, and one on `CAST(a > b AS TINYINT) = 1` 4.1.
+- **Runs by occupied partitions.** 30 days in 1,024 partitions made the writer buffer half a million wide rows, which every young collection copied. The collector took 2.3 to 3.1 s in the last scan, and with sized arrays and this under 0.15.
+- **Constant columns,** such as a split's id, are neither stored nor gathered. The scan of the keys did not become measurably faster outside profiles.
+- **Chains, one link at a time.** A lookup followed its chain with a branch that waited for a cache miss. With build partitions of 1.1 million rows the join took 6.7, 6.6 and 5.5 s, and then 4.5, 5.9 and 5.7.
+- **Partitions that fit the heap.** With 2.4 million build rows in a partition the join is [refined](refined-partitions.md), and takes 11.7, 10.0 and 10.4 s. By calculation the 308 GB run had 512 such partitions.
+  An exchange now has one for each 8 MB, up to 1,024. That rule was not run at a size at which it applies.
+
+## The suites
+
+`nightly` and `layout` at scale 0.1 on 6 cores had geometric means of 4.37 and 4.61 CPU s before, and 4.61 and 4.79 after, in two alternating pairs. Four of the queries, in two simultaneous pairs, had 8.93 and 9.39
+against 9.68 and 9.80. But `temperature_alerts`, which has no exchange and runs none of the changed code, rose most. In a control with two copies of the old build and the new one at once, it took
+4.3, 5.0 and 4.8 s, and `deduplicate_events` 13.1, 14.1 and 13.5. So this machine cannot resolve less than about a tenth, and a loss of a few percent is not excluded.
+
+## What failed
+
+| Option | Result |
+|---|---|
+| An inner join that reads the probe side once for each part of a large build side, in place of refining | 10.3 s against 9.4 in profiles. A table of 1.5 million rows misses the cache in every lookup and every gather. It was not committed |
+| The encoder's smaller zstd tables for exchanged strings | On the payload, 1.8 to 2.1 ns for each byte against 1.5; prose grew by 13% or more |
+| Decompressing a page of 54 MB in pieces | 38.5 to 40.8 ms against 40.4 to 44.6 |
+| Returning the join's columns with the matches, so that the last scan need not read them | By calculation, exchanging a quarter of the values costs as much as decoding all. Not built |
+
+## What remains
+
+The last scan is half of the remaining time. In a profile of 24 s, zstd took 6.8 s on the input and 2.5 s on the exchange, DuckDB 2.3 s, and decoding, copying and hashing strings about 3 s. The other stages have no method
+above 1.2 s. A join's build columns could lie row by row, and the scan of the keys could bypass DuckDB; each is estimated at under 2% of the job.
