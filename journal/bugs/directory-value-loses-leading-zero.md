@@ -1,13 +1,19 @@
-# A directory's value was respelled in a text column
+# A directory's value is respelled in a text column
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Open:** a fix was undone.
 
-**Symptom.** `month=01` beside `month=2` was stored as `1` in a `VARCHAR` column, and `day=2027-1-5` as `2027-01-05`.
+**Symptom.** `month=01` beside `month=2` is stored as `1` in a `VARCHAR` column, and `day=2027-1-5` as `2027-01-05`.
 
-**Cause.** `TextRetyper` knew only the stored columns of CSV and JSON files.
+**Cause.** `TextRetyper` knows only the stored columns of CSV and JSON files.
 
-**Fix.** A directory column that is assigned to text is read as its paths have it, if its inferred type would respell the value of an opened file. Otherwise nothing
-changes. If the statement also compares it or computes with it, it is refused: directories are pruned by the inferred type, so `month <> '1'` on text would lose `01`.
-A Parquet input reads its footers a second time in the respelled case. `verify --rerun` reads the text wherever the plan has `VARCHAR`.
+**Tried.** Commit 1f070a80 read a directory column as text if a statement assigned it to text and its inferred type respelled the value of an opened file.
+It refused a statement that also compared the column, because directories are pruned by the inferred type. A second tester showed that this was worse:
 
-**Test.** `AssignmentTest.textColumnGetsCharactersOfDirectory`.
+- `DELETE ... WHERE day IN (SELECT day::VARCHAR FROM feed)` looked for `2027-01-05`, and the following `INSERT` stored `2027-1-5`. Each reload added a copy of the rows.
+- `upsert` and `overwrite-partitions` missed the rows that earlier loads had stored in the other spelling.
+- Other uses became text too: `max(day, 1)` ordered strings, and an instant lost its offset on its way to a `TIMESTAMP` column.
+- `INSERT ... WHERE day = $day` was refused on some days of a feed, and ran on others.
+
+Reading the column twice, as text for the assignment and typed for all else, would remove the last two. The first two follow from any change of the stored spelling.
+
+**Test.** `known-issues/directory_value_loses_leading_zero.py`. `AssignmentTest.reloadOfUnpaddedDirectoryReplacesItsRows` holds a later fix to the reload and the filter.

@@ -1,6 +1,6 @@
 # A first row of words above numbers is taken for a header
 
-**Found by** an independent tester (a model). **Open:** no fix is possible without refusing ordinary files.
+**Found by** an independent tester (a model). **Open** for a new table, where no fix is possible without refusing ordinary files.
 
 **Symptom.** `FROM feed` creates a table with the columns `dhl` and `pending` from `dhl,pending` above `ups,12`.
 
@@ -9,3 +9,7 @@ nothing else is known, and any rule gives both files one outcome. Reading the ro
 Only a refusal is never wrong. But `carrier,amount` above `ups,12` differs only in its words, so the first `FROM feed` of every CSV file with a header would be refused.
 
 Rules that look at the words [were tried](../csv-inputs.md#a-headerless-file-of-text), and each lost a row. Every file without a word above each typed column is already refused.
+
+**An existing table.** The proof does not cover it: a second tester lost the same row in `CREATE OR REPLACE TABLE u AS FROM feed`, where `u` had the columns `carrier` and `amount`.
+That is now refused if the result has as many columns as the table, and no cell of the first row names one of them. A real header that renames every column needs `header=true`.
+With another number of columns, the table is no evidence about the file, and the row is still taken for a header. Test: `TableTypesTest.refusesFirstRowThatWouldRenameEveryColumn`.

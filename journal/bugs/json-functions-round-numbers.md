@@ -15,6 +15,21 @@ costs their hidden columns `json`, `root` and `rowid`. `json_normalize` and `jso
 **Cost.** Whole `sql` commands over 4,000,000 documents of four keys, of which a tenth have a respelled amount, on 8 shared cores under other load, three alternating
 runs. Summing over `json_each` took 4.6 to 7.1 s before, and 6.7 to 8.7 s now. `from_json` with a text field took 1.6 to 1.9 s, and 2.5 to 2.6 s now.
 
-**What remains.** The plan has no types for the body of a lambda. There, a cast of JSON to a nested type, and a struct or list with JSON inside `to_json`, still round. So does a cast of JSON to `VARIANT`.
+That understates it, because the cost is in the documents that are marked. A second tester used 300,000 documents of 400 bytes with six prices each, two runs on a loaded machine:
+
+| Function | Without the rule | With it |
+|---|---|---|
+| `from_json` | 0.4 to 0.6 s | 1.9 to 2.1 s |
+| `json_object` inside `json_object` | 0.8 s | 3.4 to 3.7 s |
+| `json_merge_patch` | 0.7 to 0.8 s | 1.9 to 2.0 s |
+| `json_each` | 2.2 to 2.5 s | 3.7 to 4.3 s |
+
+So it is up to about four times. The marking must match every string to know which digits lie outside one, and RE2 has no lookbehind, so no simple change avoids that pass.
+
+**Missed at first.** That tester also found three routes without a guard. A cast of text to `JSON[]` parses it, and so does a cast of `JSON[]` to a list of structs.
+In `json_object(...)::JSON`, which the guard of a wildcard lookup also writes, DuckDB drops the cast and gives the call its location.
+
+**What remains** is `json_cast_rounds_numbers`: a cast of JSON to `VARIANT` or a fixed-size array, and the implicit cast of a struct with JSON, as in `json({'a': j})`.
+The plan has no types for the body of a lambda. There, a cast of JSON to a nested type, and a struct or list with JSON inside `to_json`, also round.
 
 **Test.** The `json_functions` cases of `rewrites.txt`, `JsonNumberGuardTest`, and `AssignmentTest.mapOfTextGetsNumbersOfJsonValue`.

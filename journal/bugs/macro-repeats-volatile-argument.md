@@ -12,6 +12,7 @@ memory, and applies only if the weight is volatile or the value can be NULL at r
 
 The parser does the same to `CASE floor(random() * 2) WHEN 0 ... WHEN 1 ... END`, which was NULL in a quarter of the rows. `simple_cases` recognizes the copies by their
 equal locations, and binds the operand. No later rule edits the body of a `Let`, so branches other than literals and columns are refused.
-`UPDATE`, `MERGE` and stored macros print their expressions before any rule, which loses the locations. That stays open as `update_repeats_case_operand`.
+`UPDATE`, `DELETE` and `MERGE` print their expressions before any rule, which loses the locations, so their parser applies this one to each clause.
+A stored macro cannot, because its arguments would enter the body of the `Let` unguarded. That stays open as `macro_repeats_case_operand`.
 
-**Test.** The `macro_arguments` and `simple_cases` cases of `rewrites.txt`. `MacroArgumentGuardTest` compares the rule's names with DuckDB's catalog, so an upgrade cannot add such a macro unseen.
+**Test.** The `macro_arguments` and `simple_cases` cases of `rewrites.txt`, and `AssignmentTest.rowChangeEvaluatesVolatileCaseOperandOnce`. `MacroArgumentGuardTest` compares the rule's names with DuckDB's catalog, so an upgrade cannot add such a macro unseen.

@@ -1,107 +1,92 @@
 package dev.stagewrite.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
-import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableIdentity;
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.PinnedInput;
+import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.planner.source.TextSource;
-import dev.stagewrite.planner.source.UnprunedInputs;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.apache.iceberg.DataOperations;
-import org.apache.iceberg.Schema;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.TableMetadata;
 
 /**
  * Plans a query such as {@code year(d)}, which needs a type for a text column that has no value.
- * The column takes the type that it had in the job of the table's current rows, or else in the
+ * The column takes the type that it had in the job of the table's current version, or else in the
  * table.
  */
 final class EmptyColumnTypes {
   private EmptyColumnTypes() {}
 
   /**
-   * Calls {@code planner}. If it refuses the query, calls it again with typed replacements of the
-   * text inputs among {@code sources}, which both modify. An overwrite tries the types of the
-   * previous job first, because its result decides the table's types.
+   * Calls {@code planner} with {@code otherSources}. If it refuses the query, calls it again with
+   * typed replacements of the text inputs among {@code sources}, which it may modify.
    */
   static JobDefinition planWithFallback(
       TableIdentity identity,
-      WriteMode mode,
       Map<String, InputSource> sources,
-      Supplier<JobDefinition> planner) {
+      Map<String, InputSource> otherSources,
+      Function<Map<String, InputSource>, JobDefinition> planner) {
     Map<String, InputSource> originalSources = Map.copyOf(sources);
-    if (identity.base().isEmpty()
-        || originalSources.values().stream().noneMatch(EmptyColumnTypes::hasUntypedColumn)) {
-      return planner.get();
-    }
-    Function<String, Optional<PinnedInput>> findPrevious =
-        name -> findPreviousInput(identity, name);
-    Function<String, Optional<PinnedInput>> findNone = name -> Optional.empty();
-    Schema schema = identity.base().get().metadata().schema();
-    Function<String, Optional<PinnedInput>> findAny =
-        name ->
-            findPrevious
-                .apply(name)
-                .or(() -> Optional.of(PinnedInput.ofIceberg(name, schema, List.of())));
-    StagewriteException failure = null;
-    for (Function<String, Optional<PinnedInput>> findTypes :
-        mode == WriteMode.OVERWRITE
-            ? List.of(findPrevious, findNone, findAny)
-            : List.of(findNone, findAny)) {
+    try {
+      return planner.apply(otherSources);
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT || identity.base().isEmpty()) {
+        throw e;
+      }
+      Map<String, InputSource> replacements = new HashMap<>();
+      originalSources.forEach(
+          (name, source) -> {
+            if (source instanceof TextSource text
+                && text.getColumns().stream()
+                    .anyMatch(column -> column.type().containsType(SqlType.NULL::equals))) {
+              replacements.put(name, text.withEmptyColumnTypes(readPreviousTypes(identity, name)));
+            }
+          });
+      if (replacements.isEmpty()) {
+        throw e;
+      }
+      replacements.putAll(otherSources);
       sources.clear();
       sources.putAll(originalSources);
-      sources.replaceAll(
-          (name, source) ->
-              hasUntypedColumn(source)
-                  ? findTypes
-                      .apply(name)
-                      .<InputSource>map(((TextSource) source)::withEmptyColumnTypes)
-                      .orElse(source)
-                  : source);
-      try {
-        return planner.get();
-      } catch (StagewriteException e) {
-        if (e.getCode() != ErrorCode.INVALID_INPUT) {
-          throw e;
-        }
-        failure = e;
-      }
+      return planner.apply(replacements);
     }
-    throw requireNonNull(failure);
   }
 
-  private static boolean hasUntypedColumn(InputSource source) {
-    return source instanceof TextSource text && text.hasUntypedColumn();
-  }
-
-  /** Skips compactions, which have no input. */
-  private static Optional<PinnedInput> findPreviousInput(TableIdentity identity, String inputName) {
-    TableMetadata metadata = identity.base().orElseThrow().metadata();
-    return Stream.iterate(
-            metadata.currentSnapshot(),
-            Objects::nonNull,
-            snapshot -> snapshot.parentId() == null ? null : metadata.snapshot(snapshot.parentId()))
-        .filter(snapshot -> !DataOperations.REPLACE.equals(snapshot.operation()))
-        .findFirst()
+  private static Map<String, SqlType> readPreviousTypes(TableIdentity identity, String inputName) {
+    TableHead head = identity.base().orElseThrow();
+    return Optional.ofNullable(head.metadata().currentSnapshot())
         .map(Snapshot::summary)
         .map(summary -> summary.get(TableHead.JOB_ID_PROPERTY))
-        .flatMap(
-            jobId ->
-                UnprunedInputs.findPlannedInput(
-                    () -> Job.load(identity.table(), jobId), inputName));
+        .flatMap(jobId -> findInput(identity, jobId, inputName))
+        .orElseGet(() -> PinnedInput.ofIceberg(inputName, head.metadata().schema(), List.of()))
+        .columns()
+        .stream()
+        .collect(Collectors.toMap(Column::name, Column::type));
+  }
+
+  private static Optional<PinnedInput> findInput(
+      TableIdentity identity, String jobId, String inputName) {
+    try {
+      return QueryPlan.of(Job.load(identity.table(), jobId)).inputs().stream()
+          .filter(input -> input.name().equals(inputName))
+          .findAny();
+    } catch (StagewriteException e) {
+      if (!e.getCode().isConclusive()) {
+        throw e;
+      }
+      // The job has no query, or its plan no longer exists.
+      return Optional.empty();
+    }
   }
 }

@@ -239,18 +239,11 @@ public final class QueryPlanner {
         inputs ->
             EmptyColumnTypes.planWithFallback(
                 identity,
-                request.mode(),
                 inputs,
-                () ->
+                otherSources,
+                others ->
                     planSources(
-                        request,
-                        identity,
-                        session,
-                        engine,
-                        query,
-                        inputs,
-                        otherSources,
-                        graphPlanner)));
+                        request, identity, session, engine, query, inputs, others, graphPlanner)));
   }
 
   /** Plans the request over its opened inputs, {@code sources}, which it modifies. */

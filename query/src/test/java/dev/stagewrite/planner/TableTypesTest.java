@@ -13,36 +13,35 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The types of an existing table, and of its previous job, apply to the next run. */
+/** The types of an existing table apply to the next run. */
 class TableTypesTest extends QueryTestBase {
   private static final Location TABLE = Location.parse("s3://warehouse/test/table");
 
   private int jobCount;
 
   @Test
-  void overwriteAndCheckUseTypeOfPreviousJobForEmptyColumn() {
-    String check = "FROM feed WHERE year(due_on) < 2000";
-    for (String dueOn : List.of("2026-01-31", "", "")) {
-      fixture.addCsvInput("feed", "id,due_on\n1," + dueOn + "\n");
-      String sql = "SELECT id, due_on + 30 AS remind_on FROM feed";
-      // Planning refuses a check that does not bind.
-      fixture.openJob(createRequest(sql).withChecks(List.of(check)));
-      Job job = runRequest(createRequest(sql));
+  void overwriteReplacesEmptyColumnOfFormerIntegersWithText() {
+    String sql = "SELECT id, coalesce(code, 'none') AS code FROM feed";
+    fixture.addCsvInput("feed", "id,code\n1,12\n");
+    runRequest(createRequest(sql));
+    fixture.addCsvInput("feed", "id,code\n1,\n");
 
-      assertThat(queryRows(job, "SELECT typeof(remind_on) AS type FROM t"))
-          .isEqualTo("[{type=DATE}]");
-      assertThat(queryRows(job, check)).isEqualTo("[]");
-    }
+    assertThat(queryRows(runRequest(createRequest(sql)), "SELECT code FROM t"))
+        .isEqualTo("[{code=none}]");
   }
 
   @Test
-  void overwriteIgnoresPreviousTypeThatItsQueryCannotUse() {
-    fixture.addCsvInput("feed", "id,note\n1,2026-01-31\n");
-    runRequest(createRequest("SELECT id, note FROM feed"));
-    fixture.addCsvInput("feed", "id,note\n1,\n");
+  void refusesFirstRowThatWouldRenameEveryColumn() {
+    for (String header : List.of("code", "name,total", "Name,amount")) {
+      fixture.addCsvInput("feed", header + (header.contains(",") ? "\nups,12\n" : "\n12\n"));
+      runRequest(createRequest("FROM feed"));
+    }
+    fixture.addCsvInput("feed", "dhl,pending\nups,12\n");
 
-    assertThat(queryRows(runRequest(createRequest("SELECT upper(note) AS n FROM feed")), "FROM t"))
-        .isEqualTo("[{n=null}]");
+    assertThatThrownBy(() -> runRequest(createRequest("FROM feed")))
+        .hasMessageContaining("may be a header or data");
+    assertThat(queryRows(runRequest(createRequest("SELECT dhl, pending FROM feed")), "FROM t"))
+        .isEqualTo("[{dhl=ups, pending=12}]");
   }
 
   @Test

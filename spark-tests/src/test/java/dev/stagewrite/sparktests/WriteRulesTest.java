@@ -91,6 +91,18 @@ final class WriteRulesTest {
   }
 
   @Test
+  void knownIssueJsonColumnAcceptsInvalidText() {
+    createWriter(spark.sql("SELECT '{}' AS payload"), "append")
+        .option("property.stagewrite.json-column.payload", "true")
+        .save(table.toString());
+
+    appendRows(spark.sql("SELECT 'on time' AS payload"), "b");
+
+    long rowCount = readTable(spark, table).count();
+    assertThatThrownBy(() -> assertThat(rowCount).isEqualTo(1)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void findsNegativeZeroByAFilterOnZero() {
     appendRows(spark.range(0, 3, 1, 1).selectExpr("-0.1d * id AS discount"), "a");
     assertThat(readTable(spark, table).where("discount = 0").collectAsList()).hasSize(1);

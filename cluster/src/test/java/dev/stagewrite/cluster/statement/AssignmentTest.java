@@ -11,10 +11,6 @@ import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,6 +80,7 @@ class AssignmentTest extends StatementTestBase {
         "SELECT [row(id, amount)][1] FROM feed",
         "SELECT (id, amount) FROM feed UNION ALL SELECT {'id': 2, 'amount': 1.5}",
         "SELECT {'id': 2, 'amount': struct_extract((id, amount), 2)} FROM feed",
+        "SELECT (2, pair[2]) FROM (SELECT (id, amount) AS pair FROM feed)",
         "VALUES ((1, (SELECT amount FROM feed)))"
       })
   void checksStoredValueInUnnamedStruct(String query) throws IOException {
@@ -376,34 +373,54 @@ class AssignmentTest extends StatementTestBase {
     assertThatThrownBy(() -> run(sql)).hasMessageContaining("would change '" + text + "'");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"csv", "parquet"})
-  void textColumnGetsCharactersOfDirectory(String extension) throws IOException, SQLException {
+  @Test
+  void reloadOfUnpaddedDirectoryReplacesItsRows() throws IOException {
     Path feed = Files.createTempDirectory(directory, "feed");
-    for (String month : List.of("01", "2", "NULL")) {
-      Path file = feed.resolve("month=" + month + "/day=2027-1-5/0." + extension);
-      Files.createDirectories(file.getParent());
-      try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-          Statement statement = connection.createStatement()) {
-        statement.execute("COPY (SELECT %d AS id) TO '%s'".formatted(month.length(), file));
-      }
-    }
+    Files.writeString(
+        Files.createDirectory(feed.resolve("day=2027-1-5")).resolve("0.csv"), "id\n1\n");
     inputs = Map.of("feed", List.of(Location.of(feed)));
-    run("CREATE TABLE ns.t (id INTEGER, month VARCHAR, day VARCHAR)");
+    String reload =
+        """
+        DELETE FROM ns.t WHERE id IN (SELECT id FROM feed) AND day IN (SELECT day::VARCHAR FROM feed);
+        INSERT INTO ns.t SELECT id, day FROM feed WHERE day = '2027-01-05';""";
 
-    assertThat(run("INSERT INTO ns.t SELECT id, month, day FROM feed; FROM ns.t ORDER BY id"))
-        .isEqualTo("[[1, 2, 2027-1-5], [2, 01, 2027-1-5], [4, null, 2027-1-5]]");
-    verifyTable(namespace + "/t");
-    String sql = "INSERT INTO ns.t (id, month) SELECT id + 10, %s FROM feed WHERE month = %d;";
-    assertThatThrownBy(() -> run(sql.formatted("month", 1)))
-        .hasMessageContaining("Directory column 'month'");
     assertThat(
             run(
-                sql.formatted("month", 2)
-                    + sql.formatted("printf('%02d', month)", 1)
-                    + "SELECT month FROM ns.t WHERE id > 10 ORDER BY id"))
-        .isEqualTo("[[2], [01]]");
-    verifyTable(namespace + "/t");
+                "CREATE TABLE ns.t (id INTEGER, day VARCHAR);"
+                    + reload.repeat(2)
+                    + "SELECT count(*) FROM ns.t"))
+        .isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT *, (code, id) AS pair FROM feed) ORDER BY pair[1] DESC LIMIT 1",
+        "(SELECT *, (code, id) AS pair FROM feed) ORDER BY pair[2 - 1] DESC LIMIT 1",
+        "(SELECT *, {'a': code} AS pair FROM feed) ORDER BY pair['a'] DESC LIMIT 1",
+        "(SELECT *, (id, (code, id)) AS pair FROM feed) WHERE pair[2][1] > '50'",
+        "(SELECT *, arg_max((code, id), id, 1) OVER (PARTITION BY id) AS pairs FROM feed) WHERE pairs[1][1] > '50'"
+      })
+  void subscriptOfStructComparesNumbers(String source) throws IOException {
+    writeFeed("csv", "id,code\n1,9\n2,100\n3,20\n");
+    run("CREATE TABLE ns.t (code VARCHAR)");
+
+    assertThat(run("INSERT INTO ns.t SELECT code FROM " + source + "; FROM ns.t"))
+        .isEqualTo("[[100]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE ns.t SET variant = %s",
+        "UPDATE ns.t SET variant = s.v FROM (SELECT range AS n, %s AS v FROM range(1000)) s WHERE id = n",
+        "MERGE INTO ns.t USING range(2000) ON id = range WHEN MATCHED THEN UPDATE SET variant = %1$s WHEN NOT MATCHED THEN INSERT VALUES (range, %1$s)"
+      })
+  void rowChangeEvaluatesVolatileCaseOperandOnce(String template) {
+    run("CREATE TABLE ns.t AS SELECT range AS id, 'x' AS variant FROM range(1000)");
+    run(template.formatted("CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN 'b' END"));
+
+    assertThat(run("SELECT DISTINCT variant FROM ns.t ORDER BY 1")).isEqualTo("[[a], [b]]");
   }
 
   @Test

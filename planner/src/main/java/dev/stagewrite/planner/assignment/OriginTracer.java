@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -287,23 +288,18 @@ final class OriginTracer {
       operands.stream().skip(node.isCall("min|max") ? 0 : 1).forEach(operandOrigins::addAll);
       return operands.get(0);
     }
-    if (node.isCall("struct_extract(_at)?") && node.getOperand(0).type().hasId("STRUCT", "TUPLE")) {
-      BoundExpression key = node.getOperand(1);
-      String text = (key.isCast() ? key.getOperand(0) : key).getConstantText();
-      if (key.type().isText()) {
-        return extractField(operands.get(0), text, node.type());
-      }
-      if (text.matches("\\d+")) {
-        String name =
-            TupleFields.getChildName(node.getOperand(0).type(), Integer.parseInt(text) - 1);
-        return extractField(operands.get(0), name, node.type());
-      }
-    }
     if (node.isConstruct("BOUND_UNNEST")
-        || (node.isCall("(list|array)_(extract|element)|map_extract_value")
-            && !node.getOperand(0).type().children().isEmpty())) {
-      operands.stream().skip(1).forEach(operandOrigins::addAll);
-      return extractField(operands.get(0), Origin.ELEMENT, node.type());
+        || node.isCall("struct_extract(_at)?|(list|array)_(extract|element)|map_extract_value")) {
+      Optional<String> name = findExtractedName(node);
+      if (name.isPresent()) {
+        operands.stream().skip(1).forEach(operandOrigins::addAll);
+        // An origin in no child of the container would vanish, and its later uses with it.
+        operands.get(0).stream()
+            .filter(
+                origin -> !TupleFields.hasPosition(node.getOperand(0).type(), origin.position()))
+            .forEach(operandOrigins::add);
+        return extractField(operands.get(0), name.get(), node.type());
+      }
     }
     if (node.isCall("struct_pack|row|list_value|unpivot_list|list|array_agg")) {
       Set<Origin> origins = new HashSet<>();
@@ -323,6 +319,25 @@ final class OriginTracer {
       operands.forEach(operandOrigins::addAll);
     }
     return describeComputed(node);
+  }
+
+  /** Returns the name of the child of its first operand that {@code extraction} returns. */
+  private static Optional<String> findExtractedName(BoundExpression extraction) {
+    BoundType container = extraction.getOperand(0).type();
+    if (!container.hasId("STRUCT", "TUPLE")) {
+      return container.children().isEmpty() ? Optional.empty() : Optional.of(Origin.ELEMENT);
+    }
+    if (extraction.operands().size() != 2) {
+      return Optional.empty();
+    }
+    BoundExpression key = extraction.getOperand(1);
+    String text = (key.isCast() ? key.getOperand(0) : key).getConstantText();
+    if (key.type().isText()) {
+      return Optional.of(text).filter(name -> container.hasId("STRUCT") && !name.isEmpty());
+    }
+    return text.matches("\\d+")
+        ? Optional.of(TupleFields.getChildName(container, Integer.parseInt(text) - 1))
+        : Optional.empty();
   }
 
   /** An implicit cast has the location of its operand, which may be an explicit cast. */

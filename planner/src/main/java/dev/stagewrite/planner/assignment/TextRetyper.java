@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps an inferred type from changing text. A column or field of a CSV or JSON input that a
@@ -56,12 +55,6 @@ public final class TextRetyper {
 
   /** The values that are assigned to text, and keep an inferred type that prints their sample. */
   private final Set<List<String>> canonicalPaths = new HashSet<>();
-
-  /** The directory columns that are assigned to text, and whose inferred type would change it. */
-  private final Set<List<String>> directoryPaths = new HashSet<>();
-
-  /** Caches {@link InputSource#listRespelledDirectories} by input name. */
-  private final Map<String, Set<String>> respelledNames = new HashMap<>();
 
   private final List<StagewriteException> refusals = new ArrayList<>();
 
@@ -121,10 +114,7 @@ public final class TextRetyper {
   /** A column that became text can be compared with another, so this repeats. */
   private static void retypeInputs(
       Engine engine, Map<String, InputSource> sources, Function<AnalysisContext, Probe> binder) {
-    boolean isChanged =
-        sources.values().stream().anyMatch(TextSource.class::isInstance)
-            || sources.values().stream()
-                .anyMatch(source -> !source.listRespelledDirectories().isEmpty());
+    boolean isChanged = sources.values().stream().anyMatch(TextSource.class::isInstance);
     while (isChanged) {
       TextRetyper retyper = new TextRetyper(sources);
       try {
@@ -170,9 +160,6 @@ public final class TextRetyper {
           addPaths(Set.of(origin), resultPaths);
         } else if (origin.isStored()) {
           SqlType type = target.get();
-          if (type.getKind() == Kind.VARCHAR && findRespelledDirectory(origin.path()).isPresent()) {
-            directoryPaths.add(origin.path());
-          }
           findInferredType(origin.path())
               .ifPresent(inferred -> addAssignment(origin.path(), inferred, type));
         }
@@ -210,29 +197,7 @@ public final class TextRetyper {
     tracer.getDocumentOrigins().stream()
         .filter(origin -> !overlapsAny(origin.path(), comparedPaths))
         .forEach(this::addDocument);
-    directoryPaths.stream()
-        .filter(path -> typedPaths.contains(path) || comparedPaths.contains(path))
-        .forEach(this::refuseDirectory);
-    return !newTypes.isEmpty() || !directoryPaths.isEmpty();
-  }
-
-  private Optional<String> findRespelledDirectory(List<String> path) {
-    return Stream.ofNullable(sources.get(path.get(0)))
-        .flatMap(
-            source ->
-                respelledNames
-                    .computeIfAbsent(path.get(0), name -> source.listRespelledDirectories())
-                    .stream())
-        .filter(name -> SqlTypes.isSameName(name, path.get(1)))
-        .findAny();
-  }
-
-  /** A filter on text would also select other directories than the pruning of the inferred type. */
-  private void refuseDirectory(List<String> path) {
-    refusals.add(
-        StagewriteException.ofInvalidInput(
-            "Directory column '%1$s' of input '%2$s' is ambiguous: the statement assigns it to text, but also compares or computes with its inferred type, which prints a directory's value differently, as 1 for 01. State the text with CAST(%1$s AS VARCHAR), printf or strftime",
-            findRespelledDirectory(path).orElseThrow(), path.get(0)));
+    return !newTypes.isEmpty();
   }
 
   private static void addPaths(Set<Origin> origins, Set<List<String>> paths) {
@@ -412,16 +377,6 @@ public final class TextRetyper {
       TextSource source = (TextSource) requireNonNull(sources.get(path.get(0)));
       sources.put(path.get(0), source.withCanonicalPath(path.subList(1, path.size())));
     }
-    directoryPaths.stream()
-        .collect(
-            Collectors.groupingBy(
-                path -> path.get(0),
-                Collectors.mapping(
-                    path -> findRespelledDirectory(path).orElseThrow(), Collectors.toSet())))
-        .forEach(
-            (name, columnNames) ->
-                sources.put(
-                    name, requireNonNull(sources.get(name)).withDirectoryText(columnNames)));
   }
 
   /** Returns whether {@code newType} at {@code path} would change another use of the value. */

@@ -55,6 +55,11 @@ final class TupleFields {
         .toList();
   }
 
+  /** Returns whether {@code position} is empty, or starts with a child of {@code type}. */
+  static boolean hasPosition(BoundType type, List<String> position) {
+    return position.isEmpty() || findChildIndex(type, position.get(0)) >= 0;
+  }
+
   private static int findChildIndex(BoundType type, String name) {
     for (int index = 0; index < type.children().size(); index++) {
       if (getChildName(type, index).equals(name)) {

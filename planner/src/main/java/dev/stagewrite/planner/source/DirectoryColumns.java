@@ -26,7 +26,6 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,46 +42,25 @@ public final class DirectoryColumns {
 
   private final List<Location> files;
   private final Set<String> ignoredDirectories;
-  private final Set<String> originalTextNames;
   private final Map<String, DirectoryColumn> columnsByFoldedName = new LinkedHashMap<>();
   private final Map<String, Map<String, @Nullable String>> valuesByDirectory =
       new LinkedHashMap<>();
 
   /** {@code values} has the canonical text for each spelling that is not NULL. */
-  private record DirectoryColumn(String name, SqlType type, Map<String, String> values) {
-    DirectoryColumn toText() {
-      return new DirectoryColumn(
-          name,
-          SqlType.VARCHAR,
-          values.keySet().stream().collect(Collectors.toMap(text -> text, text -> text)));
-    }
-
-    /** DuckDB prints a timestamp with a space, and an instant in the job's time zone. */
-    boolean isRespelled(@Nullable String spelling) {
-      String value = spelling == null ? null : values.get(spelling);
-      return value != null
-          && !type.equals(SqlType.VARCHAR)
-          && (type.equals(SqlType.TIMESTAMPTZ) || !value.replace('T', ' ').equals(spelling));
-    }
-  }
+  private record DirectoryColumn(String name, SqlType type, Map<String, String> values) {}
 
   /** Infers the columns from the paths of all {@code files} of an input. */
   public DirectoryColumns(List<Location> files) {
-    this(files, Set.of(), name -> false, Set.of());
+    this(files, Set.of(), name -> false);
   }
 
   /**
    * As above, but {@code ignoredDirectories} affect no name or type, and a column whose name
-   * satisfies {@code isText} keeps the text of its values. So do {@code originalTextNames}, which
-   * also keep the NULLs of their inferred types.
+   * satisfies {@code isText} keeps the text of its values.
    */
   private DirectoryColumns(
-      List<Location> files,
-      Set<String> ignoredDirectories,
-      Predicate<String> isText,
-      Set<String> originalTextNames) {
+      List<Location> files, Set<String> ignoredDirectories, Predicate<String> isText) {
     this.files = files;
-    this.originalTextNames = originalTextNames;
     this.ignoredDirectories = ignoredDirectories;
     files.forEach(
         file ->
@@ -106,8 +84,6 @@ public final class DirectoryColumns {
         (key, name) ->
             columnsByFoldedName.put(
                 key, inferColumn(name, spellings.getOrDefault(key, Set.of()), isText.test(name))));
-    columnsByFoldedName.replaceAll(
-        (key, column) -> originalTextNames.contains(column.name()) ? column.toText() : column);
     valuesByDirectory.replaceAll((directory, values) -> canonicalizeValues(values));
   }
 
@@ -144,8 +120,7 @@ public final class DirectoryColumns {
                 .flatMap(List::stream)
                 .map(DirectoryColumns::getDirectory)
                 .collect(Collectors.toSet()),
-            name -> false,
-            Set.of());
+            name -> false);
   }
 
   /** Returns, for each value in the path of {@code file}, all that {@link #inferColumn} tests. */
@@ -172,53 +147,7 @@ public final class DirectoryColumns {
   DirectoryColumns withTextColumns(Predicate<String> isText) {
     return getColumns().stream().map(Column::name).noneMatch(isText)
         ? this
-        : new DirectoryColumns(files, ignoredDirectories, isText, originalTextNames);
-  }
-
-  /** Returns these columns, of which {@code names} have the text of their paths. */
-  DirectoryColumns withOriginalText(Set<String> names) {
-    return names.isEmpty()
-        ? this
-        : new DirectoryColumns(
-            files,
-            ignoredDirectories,
-            name -> false,
-            Stream.concat(originalTextNames.stream(), names.stream()).collect(Collectors.toSet()));
-  }
-
-  /** Returns those of the columns {@code names} that are among {@code selection}, and not text. */
-  Set<String> selectTypedNames(List<String> names, Set<String> selection) {
-    return names.stream()
-        .filter(name -> selection.contains(name) && !getColumn(name).type().equals(SqlType.VARCHAR))
-        .collect(Collectors.toSet());
-  }
-
-  /**
-   * Returns those of the columns {@code names} that respell a value in one of {@code locations}.
-   */
-  Set<String> listRespelledNames(List<String> names, Stream<Location> locations) {
-    Set<String> candidates =
-        names.stream()
-            .filter(
-                name ->
-                    getColumn(name).values().keySet().stream()
-                        .anyMatch(getColumn(name)::isRespelled))
-            .map(SqlTypes::foldName)
-            .collect(Collectors.toSet());
-    return candidates.isEmpty()
-        ? Set.of()
-        : locations
-            .flatMap(file -> HivePath.parseValues(file).entrySet().stream())
-            .filter(
-                entry ->
-                    candidates.contains(SqlTypes.foldName(entry.getKey()))
-                        && getColumn(entry.getKey()).isRespelled(entry.getValue()))
-            .map(entry -> getColumn(entry.getKey()).name())
-            .collect(Collectors.toSet());
-  }
-
-  private DirectoryColumn getColumn(String name) {
-    return requireNonNull(columnsByFoldedName.get(SqlTypes.foldName(name)));
+        : new DirectoryColumns(files, ignoredDirectories, isText);
   }
 
   /** Returns the number of files of the input, whether or not they are opened. */
@@ -250,7 +179,7 @@ public final class DirectoryColumns {
     Map<String, @Nullable String> values = new TreeMap<>();
     spellings.forEach(
         (name, spelling) -> {
-          DirectoryColumn column = getColumn(name);
+          DirectoryColumn column = requireNonNull(columnsByFoldedName.get(SqlTypes.foldName(name)));
           values.put(column.name(), spelling == null ? null : column.values().get(spelling));
         });
     return values;

@@ -22,16 +22,6 @@ public interface InputSource {
     return 0;
   }
 
-  /** Returns the directory columns whose inferred types print the value of some file otherwise. */
-  default Set<String> listRespelledDirectories() {
-    return Set.of();
-  }
-
-  /** Returns this input with the text of the paths in the directory columns {@code columnNames}. */
-  default InputSource withDirectoryText(Set<String> columnNames) {
-    return this;
-  }
-
   /** Returns the size of all files. */
   long sumSizeBytes();
 

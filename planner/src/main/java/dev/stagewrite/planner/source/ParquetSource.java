@@ -53,9 +53,6 @@ public final class ParquetSource implements InputSource {
   /** The columns that only directory names supply. */
   private final List<String> directoryNames = new ArrayList<>();
 
-  private final DirectoryColumns directories;
-  private final Function<DirectoryColumns, ParquetSource> reopener;
-
   /** Reads the footers of {@code objects}, which are the files at {@code locations}. */
   public ParquetSource(
       Environment environment,
@@ -85,11 +82,6 @@ public final class ParquetSource implements InputSource {
       ReadOptions options) {
     excludedFileCount = directories.countFiles() - objects.size();
     this.name = name;
-    this.directories = directories;
-    reopener =
-        newDirectories ->
-            new ParquetSource(
-                environment, name, locations, newDirectories, objects, schemaObjects, options);
     this.locations = Set.copyOf(locations);
     roots = InputGlob.listRoots(locations);
     this.environment = environment;
@@ -307,18 +299,6 @@ public final class ParquetSource implements InputSource {
   @Override
   public List<Column> getColumns() {
     return schema.getColumns();
-  }
-
-  @Override
-  public Set<String> listRespelledDirectories() {
-    return directories.listRespelledNames(
-        directoryNames, files.stream().map(file -> file.file().location()));
-  }
-
-  @Override
-  public InputSource withDirectoryText(Set<String> columnNames) {
-    Set<String> names = directories.selectTypedNames(directoryNames, columnNames);
-    return names.isEmpty() ? this : reopener.apply(directories.withOriginalText(names));
   }
 
   @Override

@@ -47,7 +47,6 @@ public final class TextSource implements InputSource {
 
   private final TextOptions options;
   private final int excludedFileCount;
-  private final DirectoryColumns directories;
   private final TextSchema schema;
   private final TextFormat format;
   private final List<Column> columns;
@@ -70,7 +69,6 @@ public final class TextSource implements InputSource {
       List<ObjectInfo> objects,
       String timeZone) {
     this.options = options;
-    this.directories = directories;
     excludedFileCount = directories.countFiles() - objects.size();
     List<InputFile> plainFiles = objects.stream().map(file -> toInputFile(file, options)).toList();
     schema = TextSchema.inferSchema(environment, options, plainFiles);
@@ -118,33 +116,20 @@ public final class TextSource implements InputSource {
 
   private TextSource(
       TextSource source, List<Column> columns, TextSchema schema, TextFormat format) {
-    this(source, columns, schema, format, source.directories, source.files);
-  }
-
-  private TextSource(
-      TextSource source,
-      List<Column> columns,
-      TextSchema schema,
-      TextFormat format,
-      DirectoryColumns directories,
-      List<InputFile> files) {
-    this.directories = directories;
     this.columns = columns;
     options = source.options;
     excludedFileCount = source.excludedFileCount;
     this.schema = schema;
     this.format = format;
-    this.files = files;
+    files = source.files;
     directoryNames.addAll(source.directoryNames);
   }
 
   /**
-   * Returns this input with the types of {@code known} for its columns without a value. The workers
-   * still refuse any value in them.
+   * Returns this input with {@code typesByName} for its columns without a value. The workers still
+   * refuse any value in them.
    */
-  public TextSource withEmptyColumnTypes(PinnedInput known) {
-    Map<String, SqlType> typesByName =
-        known.columns().stream().collect(Collectors.toMap(Column::name, Column::type));
+  public TextSource withEmptyColumnTypes(Map<String, SqlType> typesByName) {
     return new TextSource(
         this,
         columns.stream()
@@ -257,43 +242,6 @@ public final class TextSource implements InputSource {
                 .toList()));
   }
 
-  @Override
-  public Set<String> listRespelledDirectories() {
-    return directories.listRespelledNames(directoryNames, files.stream().map(InputFile::location));
-  }
-
-  @Override
-  public InputSource withDirectoryText(Set<String> columnNames) {
-    Set<String> names = directories.selectTypedNames(directoryNames, columnNames);
-    DirectoryColumns newDirectories = directories.withOriginalText(names);
-    return names.isEmpty()
-        ? this
-        : new TextSource(
-            this,
-            columns.stream()
-                .map(
-                    column ->
-                        names.contains(column.name())
-                            ? new Column(column.name(), SqlType.VARCHAR)
-                            : column)
-                .toList(),
-            schema,
-            format,
-            newDirectories,
-            files.stream()
-                .map(
-                    file -> {
-                      Map<String, @Nullable String> values = new TreeMap<>(file.partitionValues());
-                      values.replaceAll(
-                          (name, value) ->
-                              names.contains(name)
-                                  ? newDirectories.getValues(file.location()).get(name)
-                                  : value);
-                      return file.withPartitionValues(values);
-                    })
-                .toList());
-  }
-
   /**
    * Returns the refusal of a statement that needs both {@code column}'s type and {@code textType}.
    */
@@ -366,9 +314,16 @@ public final class TextSource implements InputSource {
       Predicate<Set<String>> usesColumnNames, Set<String> resultNames, Set<String> tableNames) {
     List<String> names = schema.columns().stream().map(Column::name).toList();
     TextSchema.HeaderEvidence evidence = schema.header();
+    // A row of data would replace the table's column names, and keep their count.
+    boolean renamesColumns =
+        resultNames.size() == tableNames.size()
+            && names.stream()
+                .noneMatch(
+                    name ->
+                        tableNames.stream().anyMatch(other -> SqlTypes.isSameName(name, other)));
     if (evidence == TextSchema.HeaderEvidence.CERTAIN
         || (resultNames.containsAll(names)
-            && (evidence == TextSchema.HeaderEvidence.WORDS_ABOVE_VALUES
+            && ((evidence == TextSchema.HeaderEvidence.WORDS_ABOVE_VALUES && !renamesColumns)
                 || tableNames.containsAll(names)))
         || usesColumnNames.test(Set.copyOf(names))) {
       return;
@@ -389,11 +344,6 @@ public final class TextSource implements InputSource {
         .filter(TextSource.class::isInstance)
         .map(TextSource.class::cast)
         .filter(source -> !source.listEmptyColumns().isEmpty());
-  }
-
-  /** Returns whether a column or a field has no type, because it has no value. */
-  public boolean hasUntypedColumn() {
-    return columns.stream().anyMatch(column -> column.type().containsType(SqlType.NULL::equals));
   }
 
   private List<String> listEmptyColumns() {

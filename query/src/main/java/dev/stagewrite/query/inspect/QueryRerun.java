@@ -12,7 +12,6 @@ import dev.stagewrite.engine.EngineSettings;
 import dev.stagewrite.engine.PhysicalPlan;
 import dev.stagewrite.engine.PhysicalSettings;
 import dev.stagewrite.engine.ScratchDirectory;
-import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.FetchedInput;
@@ -121,15 +120,7 @@ final class QueryRerun {
               context -> UndeterminedOperators.listOperators(engine, context.getSql()));
       sql = UndividedQueries.restoreOrder(engine, sql, schemas);
       for (PinnedInput plannedInput : plannedInputs) {
-        Set<String> textNames =
-            plannedInput.columns().stream()
-                .filter(column -> column.type().equals(SqlType.VARCHAR))
-                .map(Column::name)
-                .collect(Collectors.toSet());
-        Optional<InputSource> source =
-            unprunedInputs
-                .openInput(plannedInput.name())
-                .map(opened -> opened.withDirectoryText(textNames));
+        Optional<InputSource> source = unprunedInputs.openInput(plannedInput.name());
         PinnedInput input =
             source
                 .map(opened -> plannedInput.withFiles(opened.pinInput(List.of()).files()))

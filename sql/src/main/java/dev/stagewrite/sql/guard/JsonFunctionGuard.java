@@ -55,6 +55,11 @@ public final class JsonFunctionGuard {
   /** The parameter of the Let that marks an operand. */
   private static final String OPERAND = Let.formatName(0) + "_json";
 
+  /** The text of an operand of the type JSON[], whose cast to JSON would print its numbers. */
+  private static final String LIST_DOCUMENT =
+      "concat('[', list_aggregate(list_transform(%1$s, lambda %1$s_item: coalesce(%1$s_item::VARCHAR, 'null')), 'string_agg', ','), ']')"
+          .formatted(OPERAND);
+
   private final QueryEditor editor;
 
   private JsonFunctionGuard(AnalysisContext context) {
@@ -69,13 +74,13 @@ public final class JsonFunctionGuard {
             .getBoundForms()
             .matchExpressions(
                 bound -> embedsJson(bound) || extractsText(bound) || isStructToJsonCast(bound));
-    IdentityHashMap<SqlExpression, @Nullable BoundExpression> targets =
-        new IdentityHashMap<>(forms);
+    IdentityHashMap<SqlExpression, @Nullable BoundExpression> targets = new IdentityHashMap<>();
+    forms.forEach((node, bound) -> targets.put(bound.isCast() ? node : skipCasts(node), bound));
     boolean embedsJson = context.getPlan().hasExpression(JsonFunctionGuard::embedsJson);
     for (Call call : context.findNodes(Call.class)) {
       if (call.getName().matches(EDITORS) || (embedsJson && isJsonAggregate(call))) {
         targets.put(call, null);
-      } else if (call.getName().matches(TRANSFORMS) && !forms.containsKey(call)) {
+      } else if (call.getName().matches(TRANSFORMS) && !targets.containsKey(call)) {
         findTransformForm(context, call).ifPresent(bound -> targets.put(call, bound));
       }
     }
@@ -106,6 +111,11 @@ public final class JsonFunctionGuard {
             formatRestored(
                 formatField(entry, 1),
                 textMap.getChildren().get(1).type().equals(SqlType.VARCHAR)));
+  }
+
+  /** DuckDB drops a cast to the operand's own type, and gives the operand its location. */
+  private static SqlExpression skipCasts(SqlExpression node) {
+    return node instanceof Cast cast ? skipCasts(cast.operand()) : node;
   }
 
   /** Returns whether this rule has marked an operand of {@code call}. */
@@ -184,16 +194,32 @@ public final class JsonFunctionGuard {
   private static boolean extractsText(BoundExpression bound) {
     return bound.type().containsType("VARCHAR")
         && (bound.isCall(TRANSFORMS)
-            || (isExplicitCast(bound)
-                && isJson(bound.getOperand(0).type())
-                && bound.type().hasId("STRUCT", "LIST", "MAP")));
+            || (isExplicitCast(bound) && parsesJson(bound.getOperand(0).type(), bound.type())));
+  }
+
+  /** Returns whether the cast from {@code source} to {@code target} takes a document apart. */
+  private static boolean parsesJson(BoundType source, BoundType target) {
+    if (isJsonList(source) && target.hasId("LIST")) {
+      return parsesJson(getElementType(source), getElementType(target));
+    }
+    return isJson(source)
+        ? target.hasId("STRUCT", "LIST", "MAP")
+        : source.isText() && isJsonList(target);
+  }
+
+  private static boolean isJsonList(BoundType type) {
+    return type.hasId("LIST") && isJson(getElementType(type));
   }
 
   /** {@code bound} is null if the rewrite does not depend on types, or if they are unknown. */
   private SqlExpression rewriteExpression(SqlExpression node, @Nullable BoundExpression bound) {
     if (node instanceof Cast cast && bound != null && bound.isCast()) {
       if (!isJson(bound.type())) {
-        return rewriteExtraction(cast.operand(), cast.withOperand(createReference()), bound.type());
+        return rewriteExtraction(
+            cast.operand(),
+            isJsonList(bound.getOperand(0).type()) ? LIST_DOCUMENT : OPERAND,
+            cast.withOperand(createReference()),
+            bound.type());
       }
       return isMarked(cast.operand())
           ? cast
@@ -227,7 +253,7 @@ public final class JsonFunctionGuard {
     }
     if (name.matches(TRANSFORMS) && bound != null && !isPlainLiteral(call.getOperand(0))) {
       return rewriteExtraction(
-          call.getOperand(0), call.withOperand(0, createReference()), bound.type());
+          call.getOperand(0), OPERAND, call.withOperand(0, createReference()), bound.type());
     }
     if (!name.matches(CONSTRUCTORS)) {
       return node;
@@ -346,27 +372,28 @@ public final class JsonFunctionGuard {
 
   /**
    * Takes the text and JSON parts of the result from the marked document, and the others from
-   * {@code extraction}, which reads {@link #OPERAND}.
+   * {@code extraction}, which reads {@link #OPERAND}. {@code document} is the SQL of that as one
+   * document.
    */
   private SqlExpression rewriteExtraction(
-      SqlExpression document, SqlExpression extraction, BoundType type) {
+      SqlExpression operand, String document, SqlExpression extraction, BoundType type) {
     String textParts =
         "json_transform(%s, to_json(%s)::VARCHAR)"
             .formatted(
-                JsonMarkers.addMarkers(OPERAND, FRACTION_PATTERN),
+                JsonMarkers.addMarkers(document, FRACTION_PATTERN),
                 Sql.quoteLiteral(formatTextType(type)));
     String textName = Let.formatName(2);
     SqlExpression body =
         editor.createLet(
             "CASE WHEN $1 IS NOT NULL AND regexp_matches(%s::VARCHAR, '%s') THEN invoke(lambda %s: %s, %s) ELSE $1 END"
                 .formatted(
-                    OPERAND,
+                    document,
                     RESPELLED_NUMBER_PATTERN,
                     textName,
                     formatMerged("$1", textName, type),
                     textParts),
             extraction);
-    return new Let(List.of(new Item(OPERAND, document)), body).toCall();
+    return new Let(List.of(new Item(OPERAND, operand)), body).toCall();
   }
 
   /** Returns a type of the shape of {@code type}, to which a marked document converts. */
@@ -393,7 +420,11 @@ public final class JsonFunctionGuard {
       return value;
     }
     return switch (type.id()) {
-      case "VARCHAR" -> formatRestored(marked, type.isText());
+      // A cast of text to JSON[] keeps the JSON null, which a transform turns into NULL.
+      case "VARCHAR" ->
+          type.isText()
+              ? formatRestored(marked, /* isText= */ true)
+              : "coalesce(%s, %s)".formatted(formatRestored(marked, /* isText= */ false), value);
       case "LIST" -> formatMergedList(value, marked, type);
       case "MAP" ->
           "map_from_entries(%s)"

@@ -6,6 +6,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.guard.ParserRefusals;
+import dev.stagewrite.sql.guard.SimpleCaseGuard;
 import dev.stagewrite.sql.syntax.FromItem;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody;
@@ -13,14 +14,22 @@ import dev.stagewrite.sql.syntax.SqlExpression;
 import java.util.Locale;
 import java.util.Map;
 
-/** Lets DuckDB parse one clause of a statement, as a part of a SELECT. */
-record ClauseParser(Engine engine) {
+/**
+ * Lets DuckDB parse one clause of a statement, as a part of a SELECT.
+ *
+ * @param guardsCases whether to apply {@link SimpleCaseGuard}, which needs the user's text. A macro
+ *     cannot, because it would put its arguments into a Let's body, which no rule edits
+ */
+record ClauseParser(Engine engine, boolean guardsCases) {
+  ClauseParser(Engine engine) {
+    this(engine, /* guardsCases= */ false);
+  }
 
   /** Refuses the text for which the parser of a SELECT is refused. */
   Query parseQuery(String sql) {
     AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
     ParserRefusals.checkText(context);
-    return context.getQuery();
+    return (guardsCases ? SimpleCaseGuard.rewriteQuery(context) : context).getQuery();
   }
 
   SqlExpression parseExpression(TokenReader reader) {

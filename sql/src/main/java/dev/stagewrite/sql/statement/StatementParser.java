@@ -97,7 +97,9 @@ public final class StatementParser {
           "RETURNING is not supported; select the rows after the statement");
     }
     if (body.isAt(CHANGE_KEYWORDS)) {
-      return new RowChangeParser(parser, parser.parseQuery(withClause + " SELECT 1").ctes())
+      ClauseParser changeParser = new ClauseParser(engine, /* guardsCases= */ true);
+      return new RowChangeParser(
+              changeParser, changeParser.parseQuery(withClause + " SELECT 1").ctes())
           .parseChange(body);
     }
     if (!body.skipPhrase("INSERT")) {
