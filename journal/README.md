@@ -58,12 +58,14 @@ Each entry records one design decision or check, with its options, measurements 
 | [module-boundaries](module-boundaries.md) | Nine modules follow the path of a query. |
 | [statements](statements.md) | How statements are parsed, and how SQL names tables. |
 | [merge-stage](merge-stage.md) | Large exchanges are merged into the store. Background copies were faster at 1.7 GB, but their reads do not scale. |
+| [merged-copies](merged-copies.md) | A merged object has two single copies, and a merge several rounds. |
 | [refined-partitions](refined-partitions.md) | A large consumer divides its rows once, in place of spilling. |
 | [hot-keys](hot-keys.md) | Measured sizes select a second plan that divides a hot key. |
 | [heap-join](heap-join.md) | Partitioned joins run in the exchange's reader. |
 | [aligned-batches](aligned-batches.md) | The batches of a join hold whole partitions of both sides. |
 | [key-periods](key-periods.md) | Dense keys are exchanged by range. |
 | [position-join](position-join.md) | A join of wide rows exchanges their positions. |
+| [busy-stages](busy-stages.md) | A join beside its deduplication, a bound from the build side and shorter runs of blocks took a fifth off the stages before the large job's write. |
 
 ## Inputs and outputs
 
@@ -147,6 +149,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [store-direct-io](store-direct-io.md) | Direct I/O for data files lowered uploads from 4.0 to 2.8 CPU s/GB by itself. |
 | [store-scaling](store-scaling.md) | Responses tell clients which node holds a key. Ten times the nodes gave 7.3 to 9.3 times the throughput. |
 | [store-load](store-load.md) | Sending large files to the least busy store nodes gained nothing on 16 nodes, and was removed. |
+| [store-load-balancing](store-load-balancing.md) | Large transfers follow the store's load, and leave slow replicas. |
 | [store-damage](store-damage.md) | Snapshot checksums and a store id keep one damaged or foreign directory from replacing intact replicas. |
 | [store-open-limits](store-open-limits.md) | Why the store's remaining known issues are open. |
 | [replica-replacement](replica-replacement.md) | A replica gives up its entries only if both peers hold them. In the model, "both have caught up" alone lost an entry. |

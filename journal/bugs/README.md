@@ -44,6 +44,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [archive-over-earlier-release](archive-over-earlier-release.md) | An archive that was extracted over 0.2.0 ran the jars of both releases |
 | [array-order-by-all](array-order-by-all.md) | ARRAY(SELECT ... ORDER BY ALL) sorted by another column |
 | [assignment-changes-stored-values](assignment-changes-stored-values.md) | INSERT, UPDATE and MERGE changed stored values |
+| [attachment-during-planning](attachment-during-planning.md) | A submission attached to a job whose plan it had not compared |
 | [backup-cannot-restore-elsewhere](backup-cannot-restore-elsewhere.md) | Another tool's backup could not be restored at a new location |
 | [base-identified-by-number](base-identified-by-number.md) | A job took another snapshot or table for its base |
 | [batch-kills-workers](batch-kills-workers.md) | A batch that killed its worker was redelivered without limit |
@@ -141,10 +142,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [csv-values-with-two-readings](csv-values-with-two-readings.md) | CSV values with two readings got one of them |
 | [cte-computed-twice](cte-computed-twice.md) | A CTE with several references was computed for each |
 | [cte-named-like-column-is-refused](cte-named-like-column-is-refused.md) | A sorted CTE with the name of a column is refused |
+| [dbt-build-races-append](dbt-build-races-append.md) | A dbt append committed on a build that it had not seen |
 | [dbt-commit-without-client](dbt-commit-without-client.md) | A write of a killed dbt committed later |
+| [dbt-date-macro-offset](dbt-date-macro-offset.md) | dbt's date macros dropped a literal's offset |
 | [dbt-empty-run](dbt-empty-run.md) | `dbt run --empty` used up a job id |
 | [dbt-failed-model-drops-relation](dbt-failed-model-drops-relation.md) | A failed model deleted its table |
 | [dbt-ignored-settings](dbt-ignored-settings.md) | The adapter ignored settings of dbt |
+| [dbt-repeated-append](dbt-repeated-append.md) | A dbt append without `job_id` can double its rows (open) |
 | [dbt-seed-types](dbt-seed-types.md) | A seed lost decimal places and offsets |
 | [dbt-snapshot-retry](dbt-snapshot-retry.md) | A repeated snapshot left two current rows |
 | [decimal-sum-scale](decimal-sum-scale.md) | A decimal sum lost its scale in a local query |
@@ -160,6 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [denied-table-log](denied-table-log.md) | A prefix inside a table was read if the table's log could not be listed |
 | [describe-large-table](describe-large-table.md) | DESCRIBE was refused on a large table |
 | [direct-reads-exhaust-memory](direct-reads-exhaust-memory.md) | Concurrent reads of new data files exhausted a store node's direct memory |
+| [directory-value-loses-leading-zero](directory-value-loses-leading-zero.md) | A directory's value was respelled in a text column |
 | [directory-values](directory-values.md) | Directories and empty files changed values and types |
 | [disk-copies-exhaust-spill-space](disk-copies-exhaust-spill-space.md) | Disk copies of stored exchange objects took the spill space |
 | [distinct-on-blocks-key-filter](distinct-on-blocks-key-filter.md) | A filter on a key of DISTINCT ON ran after the select list |
@@ -177,11 +182,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [empty-catalog-table-skips-creation](empty-catalog-table-skips-creation.md) | `CREATE TABLE IF NOT EXISTS ... AS` skipped the table that it had left empty |
 | [empty-column-in-statements](empty-column-in-statements.md) | An empty column or field got no type in INSERT and MERGE |
 | [empty-plan-json](empty-plan-json.md) | An empty serialized plan counted as success |
+| [empty-text-column-loses-type](empty-text-column-loses-type.md) | A column without values changed a table's type |
 | [encryption-exit-code](encryption-exit-code.md) | Encryption settings for the bundled store gave exit code 1 |
 | [erased-value-in-manifest](erased-value-in-manifest.md) | An erased value stayed in the current manifest |
 | [error-names-file-of-number](error-names-file-of-number.md) | A failed conversion of a number did not name its file |
 | [error-names-input-file](error-names-input-file.md) | A failed conversion did not name its file |
 | [errors-taken-for-absence](errors-taken-for-absence.md) | A temporary error was taken for absence, damage or denied access |
+| [excluded-directory-hides-column](excluded-directory-hides-column.md) | `SELECT *` omits a column that only excluded directories have |
 | [expire-after-drop](expire-after-drop.md) | An expiry that outlasted a drop marked a new job as committed |
 | [expire-refuses-doubled-job](expire-refuses-doubled-job.md) | `expire` refused a table in which one job id was published twice |
 | [expiry-before-publication](expiry-before-publication.md) | expire counted from before a version was superseded |
@@ -217,6 +224,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [guard-repeats-random](guard-repeats-random.md) | A guard evaluated random() several times for one row |
 | [guards-refuse-valid-sql](guards-refuse-valid-sql.md) | Guards refused SQL that 0.2.0 ran |
 | [head-404](head-404.md) | A gateway's 404 made repair drop an intact version |
+| [headerless-csv-loses-first-row](headerless-csv-loses-first-row.md) | A first row of words above numbers is taken for a header |
 | [helm-upgrade-restarts-second-store-node](helm-upgrade-restarts-second-store-node.md) | A Helm upgrade restarted a store node while another was down |
 | [hidden-snapshots](hidden-snapshots.md) | `gc` deleted the files of a snapshot that its catalog hides |
 | [hidden-undecodable-name](hidden-undecodable-name.md) | A hidden file with a Latin-1 name refused its directory |
@@ -249,6 +257,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [join-filter-blocks-reads](join-filter-blocks-reads.md) | A slow join filter blocked the reads of other jobs |
 | [join-filter-ignores-abort](join-filter-ignores-abort.md) | An aborted job's join filter blocked later jobs |
 | [json-column-gets-other-text](json-column-gets-other-text.md) | A column that was declared JSON got other text |
+| [json-functions-round-numbers](json-functions-round-numbers.md) | JSON functions other than lookups rounded numbers |
 | [json-lookup-rounds-number](json-lookup-rounds-number.md) | JSON lookups rounded numbers |
 | [json-strings-and-error-rows](json-strings-and-error-rows.md) | JSON strings became other numbers, and malformed rows escaped the error column |
 | [killed-verify-blocks-copy](killed-verify-blocks-copy.md) | A killed verify stopped later backups |
@@ -274,6 +283,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [lost-node-holds-permits](lost-node-holds-permits.md) | A lost store node held its peers' upload permits for 2 minutes |
 | [lost-state-doubles-append](lost-state-doubles-append.md) | A lost state let an expired append commit again |
 | [lost-state-in-catalog](lost-state-in-catalog.md) | A lost state let an append commit again after a catalog had expired it |
+| [macro-repeats-volatile-argument](macro-repeats-volatile-argument.md) | Built-in macros evaluated `random()` twice |
 | [macro-text-changes-query](macro-text-changes-query.md) | The expansion of a macro changed more than its call |
 | [maintenance-compacts-backup](maintenance-compacts-backup.md) | Automatic maintenance compacted a backup |
 | [manifest-failure-hangs-job](manifest-failure-hangs-job.md) | A manifest that could not be encoded left its job running for ever |
@@ -292,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [nanosecond-instant-local-date](nanosecond-instant-local-date.md) | A nanosecond instant was compared with a date in UTC |
 | [nanosecond-overloads](nanosecond-overloads.md) | Valid SQL over nanoseconds and collated text was refused |
 | [nanosecond-type-by-text](nanosecond-type-by-text.md) | The SQL's text chose a column's time unit |
+| [nested-json-field-accepts-text](nested-json-field-accepts-text.md) | `run` stored invalid text in a nested JSON field |
 | [nfs-mount-options](nfs-mount-options.md) | A table on NFS with default options was not refused |
 | [null-below-none-directory](null-below-none-directory.md) | NULLs below `k=None` were refused |
 | [numeric-tag](numeric-tag.md) | A tag of digits selected the version with that number |
@@ -336,6 +347,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [rare-engine-defects](rare-engine-defects.md) | The unnamed rare defects of DuckDB |
 | [ratis-close-deadlock](ratis-close-deadlock.md) | A replica that closed after a log roll could hang for ever |
 | [read-token-shows-sql](read-token-shows-sql.md) | The read token shows each job's SQL |
+| [records-of-release-040](records-of-release-040.md) | Plans, states and scripts of 0.4.0 skipped the new comparisons |
 | [recreated-input-without-credentials](recreated-input-without-credentials.md) | A worker got no credentials for an input table that was created again |
 | [refresh-counts-unpinned-rows](refresh-counts-unpinned-rows.md) | A refresh counted rows that neither run had pinned |
 | [refresh-misses-reimported-file](refresh-misses-reimported-file.md) | A refresh missed a file that was imported again |
@@ -351,6 +363,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [repair-races-upload](repair-races-upload.md) | A repair failed with "is already stored" |
 | [repair-refuses-edited-pointer](repair-refuses-edited-pointer.md) | repair refused a pointer that echo had written, and misreported discarded jobs |
 | [repair-undoes-repeated-rollback](repair-undoes-repeated-rollback.md) | repair undid a rollback that had been repeated after a kill |
+| [repeated-statement-taken-for-poll](repeated-statement-taken-for-poll.md) | A repeated statement was taken for a poll |
 | [replaced-column-named-by-guard](replaced-column-named-by-guard.md) | A replaced column was named by the text of a guard |
 | [replaced-table-keeps-outcome-unknown](replaced-table-keeps-outcome-unknown.md) | `run` always exits 5 for a COMMITTING job whose catalog table was replaced |
 | [replacement-join](replacement-join.md) | A replacement asked only one member to admit it |
@@ -359,6 +372,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [required-nested-null](required-nested-null.md) | `FileMetrics.ofParquet` accepted a NULL in a required nested field |
 | [rerun-after-renamed-column](rerun-after-renamed-column.md) | A rerun reported a mismatch after another engine renamed a column |
 | [respelled-manifest-paths](respelled-manifest-paths.md) | A commit respelled another engine's manifest paths |
+| [rest-requirements](rest-requirements.md) | Two races that no REST requirement covers (open) |
 | [restart-ignored](restart-ignored.md) | `--restart` was ignored during planning or a check |
 | [restart-removes-catalog-partitioning](restart-removes-catalog-partitioning.md) | A restart removed the partitioning of another engine's empty table |
 | [restarts-with-progress](restarts-with-progress.md) | Ten restarts of stages stopped a job that made progress |
@@ -366,6 +380,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [restored-intent](restored-intent.md) | A restored intent published a version without its files |
 | [restored-job-meets-reused-version](restored-job-meets-reused-version.md) | A restored job replaced a commit that had reused the number of its base |
 | [restored-open-job](restored-open-job.md) | A restored open job mixed two computations of a stage |
+| [restored-pointer-during-listing-outage](restored-pointer-during-listing-outage.md) | A failed listing let a restored pointer of 0.1.0 be updated |
 | [resumed-job-with-old-view](resumed-job-with-old-view.md) | A resumed job published the rows of a replaced view |
 | [retained-log-fills-returning-node](retained-log-fills-returning-node.md) | The log that was kept for a full node filled its disk |
 | [retest-of-later-fixes](../retest-of-later-fixes.md) | Tests of the later fixes |
@@ -387,10 +402,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [rules-change-meaning-of-names](rules-change-meaning-of-names.md) | Rewrite rules changed the meaning of names and stars |
 | [running-filtered-count](running-filtered-count.md) | A running count(*) FILTER took quadratic time |
 | [running-interval-extreme](running-interval-extreme.md) | A running min or max of intervals was wrong in a divided window |
+| [schema-id-taken-by-rival](schema-id-taken-by-rival.md) | A snapshot named a rival's schema |
 | [scratch-lock-race](scratch-lock-race.md) | A process deleted the scratch directory of another that was alive |
 | [script-record-disagrees-with-table](script-record-disagrees-with-table.md) | A repeated script trusted its record, or could never finish |
 | [script-record-names-locations](script-record-names-locations.md) | A script's record named locations, and forgot dropped tables |
 | [second-accept-leaves-job-aborted](second-accept-leaves-job-aborted.md) | Accepting a later pointer again left an expired, published job aborted |
+| [selected-cast-respells-code](selected-cast-respells-code.md) | A cast to text prints the inferred number |
 | [selective-filter-reorders-rows](selective-filter-reorders-rows.md) | A selective filter changed the order that an aggregate saw |
 | [self-read-after-base](self-read-after-base.md) | A job read a later version than its base |
 | [self-read-under-other-name](self-read-under-other-name.md) | A job did not recognize its own table |
@@ -416,6 +433,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [spark-cache-and-its-rdd](spark-cache-and-its-rdd.md) | Spark mixed a cache with an RDD of its earlier computation |
 | [spark-cache-behind-two-rdds](spark-cache-behind-two-rdds.md) | Spark mixed a cache with its broadcast if both were behind RDDs |
 | [spark-cache-broadcast-by-earlier-query](spark-cache-broadcast-by-earlier-query.md) | Spark refused a cache's RDD because an earlier query had broadcast the cache |
+| [spark-checkpoint-and-its-source](spark-checkpoint-and-its-source.md) | A Spark write can mix a checkpoint with a new computation of its source (open) |
 | [spark-concurrent-cache-fill](spark-concurrent-cache-fill.md) | Spark refused a constant cache that two broadcasts had filled |
 | [spark-dataframe-partition-count](spark-dataframe-partition-count.md) | Spark skips a write that differs only in the partition count before `mapInArrow` |
 | [spark-digest-omissions](spark-digest-omissions.md) | Spark skipped two kinds of other query, and refused a retry of local rows |
@@ -464,6 +482,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [staged-job-after-location-change](staged-job-after-location-change.md) | A job staged before `SET LOCATION` failed without a remedy |
 | [stale-registry](stale-registry.md) | A successor committed a job that had failed |
 | [stale-replica-health](stale-replica-health.md) | A stale replica reported ready |
+| [stalled-commit-time](stalled-commit-time.md) | A stalled commit is dated before its publication (open) |
 | [stalled-disk-exhausts-buffers](stalled-disk-exhausts-buffers.md) | A stalled disk exhausted its node's buffers |
 | [stalled-uploads-hold-permits](stalled-uploads-hold-permits.md) | Stalled senders blocked every large upload for 5 minutes |
 | [star-chain-plans-slowly](star-chain-plans-slowly.md) | A chain of `SELECT *` CTEs was planned slowly |
@@ -517,8 +536,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [unlisted-defects](unlisted-defects.md) | Seven defects that docs/engine.md did not list |
 | [unmasked-body-replaced](unmasked-body-replaced.md) | The file of another body was served for a body of release 0.1.0 |
 | [unmasked-body-without-digest](unmasked-body-without-digest.md) | A replaced body of release 0.1.0 was served if no digest could verify it |
+| [unnamed-struct-rounds-value](unnamed-struct-rounds-value.md) | An unnamed struct hid a stored value from its check |
 | [unread-column-is-null](unread-column-is-null.md) | A column that the planner thought unread was NULL |
 | [unsampled-backfill](unsampled-backfill.md) | A backfill between the sampled batches multiplied files |
+| [unsampled-code-is-respelled](unsampled-code-is-respelled.md) | A code outside the sample was respelled |
 | [unsteady-tests](unsteady-tests.md) | Tests that failed now and then |
 | [upgraded-table-lost-pointer](upgraded-table-lost-pointer.md) | An open append replaced an upgraded table that had lost its pointer |
 | [uploads-consume-reserve](uploads-consume-reserve.md) | Concurrent uploads used up the reserve |
