@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stagewrite.cluster.api.CommitModeConflictException;
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
@@ -186,10 +187,14 @@ record JobEntry(
 
   /** Refuses a submission that differs from this one. */
   void checkSameSubmission(JobEntry other) {
-    if (!other.optionsHash.equals(optionsHash) || other.shouldCommit != shouldCommit) {
-      throw StagewriteException.ofInvalidInput(
-          "Job '%s' is already running with other options. Use the same options to attach to it, or another job id",
-          key.jobId());
+    boolean hasSameOptions = other.optionsHash.equals(optionsHash);
+    if (!hasSameOptions || other.shouldCommit != shouldCommit) {
+      String message =
+          "Job '%s' is already running with other options. Use the same options to attach to it, or another job id"
+              .formatted(key.jobId());
+      throw hasSameOptions
+          ? new CommitModeConflictException(key, message)
+          : StagewriteException.ofInvalidInput("%s", message);
     }
   }
 }

@@ -119,6 +119,11 @@ final class ScriptProgress {
         || (state.statementNumber() == number && state.isFinished());
   }
 
+  /** Returns whether the statement needs no plan: it has finished, or its change is recorded. */
+  boolean isDecided(int number) {
+    return hasFinished(number) || (state.statementNumber() == number && state.change() != null);
+  }
+
   /** Records the start of a statement, unless a runner has recorded it or a later one. */
   void recordStart(int number, @Nullable WarehouseChange change) {
     // The statement was planned after the last read, so that read may be outdated.

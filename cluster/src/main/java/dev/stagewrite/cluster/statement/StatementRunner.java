@@ -2,6 +2,7 @@ package dev.stagewrite.cluster.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.cluster.api.CommitModeConflictException;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobService;
@@ -70,7 +71,7 @@ record StatementRunner(
                   "Statement %d must finish before statement %d starts", earlier, number);
             });
     try {
-      return runText(
+      return runWithRetries(
               submission,
               submission.script().selectStatement(number, statements.get(number - 1)),
               progress)
@@ -82,6 +83,49 @@ record StatementRunner(
               e.getCode(),
               "Statement %d of %d failed: %s".formatted(number, statements.size(), e.getMessage()),
               e);
+    }
+  }
+
+  /** Starts again after a failure that another runner of the script may have caused. */
+  private StatementResult runWithRetries(
+      SqlSubmission submission, SqlRequest request, ScriptProgress progress) {
+    int number = submission.statementNumber();
+    while (true) {
+      boolean wasDecided = progress.isDecided(number);
+      boolean wasFinished = progress.hasFinished(number);
+      try {
+        return runText(submission, request, progress);
+      } catch (CommitModeConflictException e) {
+        awaitJobEnd(e.getKey());
+        progress.readState();
+      } catch (StagewriteException e) {
+        if (wasFinished
+            || e.getCode() == ErrorCode.STORE_UNAVAILABLE
+            || !refreshProgress(progress, e)
+            || !(wasDecided ? progress.hasFinished(number) : progress.isDecided(number))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Waits until the running submission of a job has ended, with any outcome. */
+  private void awaitJobEnd(JobKey key) {
+    for (JobProgress job = jobs.awaitProgress(key);
+        !job.hasEnded();
+        job = jobs.awaitProgress(key)) {
+      listener.accept(job);
+    }
+  }
+
+  /** Returns false if the record could not be read, which must not hide {@code failure}. */
+  private static boolean refreshProgress(ScriptProgress progress, StagewriteException failure) {
+    try {
+      progress.readState();
+      return true;
+    } catch (StagewriteException e) {
+      failure.addSuppressed(e);
+      return false;
     }
   }
 
@@ -132,6 +176,9 @@ record StatementRunner(
     if (plan instanceof StatementPlan.RunJob job) {
       try {
         return runJob(submission, job, progress);
+      } catch (CommitModeConflictException e) {
+        // The job has not failed, so it must not be aborted.
+        throw e;
       } catch (StagewriteException e) {
         Optional<StatementResult> skipped = skipAfterRival(request, e);
         if (skipped.isPresent()) {

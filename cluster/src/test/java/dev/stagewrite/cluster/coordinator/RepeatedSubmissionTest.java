@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,58 @@ class RepeatedSubmissionTest extends SubmissionTestBase {
                             assertThat(Optional.ofNullable(state.job()).map(JobProgress::phase))
                                 .isNotEqualTo(Optional.of(JobProgress.Phase.RUNNING))))
         .hasMessageContaining("View prices was replaced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE VIEW fees AS SELECT 1 AS fee", "DROP VIEW prices"})
+  void statementThatAnotherRunnerAppliesDuringItsPlanningSucceeds(String sql) {
+    startCoordinator();
+    runSql("CREATE VIEW prices AS SELECT 10 AS price");
+    SqlSubmission script = SqlSubmission.of(SqlRequest.of("report", sql));
+    RequestGate viewRead = new RequestGate(Operation.GET, sql.contains("fees") ? "fees" : "prices");
+    CompletableFuture<StatementResult> first = startScript(script, state -> {});
+    viewRead.reached.join();
+
+    cluster.createClient().runScript(script, state -> {});
+    viewRead.opened.complete(null);
+
+    assertThat(first.join().message()).contains("finished in an earlier run");
+  }
+
+  @Test
+  void runnerThatStagesBeforeADropWaitsForTheCommitOfAnother() {
+    startCoordinator();
+    cluster.startWorker(1);
+    runSql("CREATE TABLE amounts AS SELECT 1 AS amount");
+    SqlSubmission script =
+        new SqlSubmission(
+            SqlRequest.of("report", "INSERT INTO amounts VALUES (2); DROP TABLE IF EXISTS other"),
+            1,
+            /* shouldRestart= */ true,
+            0,
+            null);
+    RequestGate metadataWrite = new RequestGate(Operation.PUT, ".metadata.json");
+    CompletableFuture<StatementResult> first = startScript(script, state -> {});
+    metadataWrite.reached.join();
+
+    startScript(
+            script,
+            state -> {
+              if (state.job() != null) {
+                metadataWrite.opened.complete(null);
+              }
+            })
+        .join();
+
+    first.join();
+    assertThat(cluster.getTable("amounts").loadHead().getCurrentVersion()).isEqualTo(2);
+  }
+
+  private CompletableFuture<StatementResult> startScript(
+      SqlSubmission script, Consumer<StatementResult> listener) {
+    return CompletableFuture.supplyAsync(
+        () -> cluster.createClient().runScript(script, listener),
+        cluster.getEnvironment().parallelism().executor());
   }
 
   /** Runs {@code sql} outside the coordinator, where no gate applies. */
