@@ -51,15 +51,15 @@ def hold_job(cluster, project, name, command, day):
 
 
 @contextmanager
-def block_insert_commit(cluster, project, command, day):
-    """Start dbt behind a proxy, and yield it while its request to commit an INSERT is blocked."""
+def block_commit(cluster, project, command, day, sql_prefix=b"INSERT INTO"):
+    """Start dbt behind a proxy, and yield it while its request to commit a statement is blocked."""
     coordinator_url = cluster.variables["STAGEWRITE_COORDINATORS"].split(",")[0]
     is_blocked, is_unblocked = threading.Event(), threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            if b'"INSERT INTO' in body and b"shouldOnlyStage" not in body:
+            if b'"' + sql_prefix in body and b"shouldOnlyStage" not in body:
                 is_blocked.set()
                 is_unblocked.wait()
             response = urllib3.request(
@@ -378,11 +378,43 @@ def test_append_is_refused_after_a_concurrent_build(cluster, project):
     assert project.read_rows("days") == [("2",)]
 
 
+def test_append_does_not_commit_to_a_table_that_was_dropped_and_built(cluster, project):
+    project.write_model("days", JOB_MODEL)
+    project.run_dbt("run --select days", "1")
+
+    with block_commit(cluster, project, "run --select days", "2") as process:
+        project.run_sql(f"DROP TABLE {project.schema}.days")
+        project.run_dbt("run --select days", "2")
+
+    output = process.communicate(timeout=60)[0]
+    assert project.read_rows("days") == [("2",)]
+    assert "was deleted" in output
+
+
+@pytest.mark.parametrize("has_job_key", [False, True])
+def test_append_before_the_mark_does_not_fail_a_full_refresh(
+    cluster, project, has_job_key
+):
+    key = ", job_key='day'" if has_job_key else ""
+    project.write_model("days", JOB_MODEL.replace(") }}", key + ") }}", 1))
+    project.run_dbt("run --select days", "1")
+    refresh = "run --select days --full-refresh"
+
+    with block_commit(cluster, project, refresh, "2", b"ALTER TABLE") as process:
+        project.run_dbt("run --select days", "3", expected_status=int(not has_job_key))
+
+    output = process.communicate(timeout=60)[0]
+    assert process.returncode == 0, output
+    for day in "234":
+        project.run_dbt("run --select days", day)
+    assert project.read_rows("days") == [("2",), ("3",), ("4",)]
+
+
 def test_append_is_refused_after_a_build_that_follows_its_last_check(cluster, project):
     project.write_model("days", JOB_MODEL)
     project.run_dbt("run --select days", "1")
 
-    with block_insert_commit(cluster, project, "run --select days", "2") as process:
+    with block_commit(cluster, project, "run --select days", "2") as process:
         project.run_dbt("run --select days --full-refresh", "2")
 
     assert "was built again" in process.communicate(timeout=60)[0]

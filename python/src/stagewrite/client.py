@@ -187,16 +187,17 @@ class Client:
         )
         if state.result is not None or state.explanation is not None:
             return state
+        commit = {**submission, "shouldRestart": False}
         if state.job is not None and state.job.phase == "STAGED":
+            # After a drop, the commit must not plan a job that on_staged has not seen.
+            commit["isResumeOnly"] = True
             try:
                 on_staged(state.job)
             except Exception:
                 self.abort_job(state.job.key.table, state.job.key.job_id)
                 raise
         try:
-            return self._await_statement(
-                {**submission, "shouldRestart": False}, on_progress
-            )
+            return self._await_statement(commit, on_progress)
         except InvalidInputError as error:
             # The second submission refuses a view or an input that changed after planning.
             if not can_restart or state.job is None or "--restart" not in str(error):

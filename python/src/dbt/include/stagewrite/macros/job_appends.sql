@@ -34,7 +34,10 @@
   {# A mark that follows the build later cannot show whether a rollback came between them. #}
   {% set is_marked = "'dbt.marked-build-id' = '" ~ build_id ~ "'" in definition %}
   {% set needs_mark = not build_id or "'dbt.marked-build-id'" in definition %}
-  {% if needs_mark and not (is_marked and stagewrite_mark_build(relation, build_id, is_single_job_build, is_marked)) %}
+  {% if build_id and "'dbt.marked-build-id' = 'pending'" in definition %}
+    {# The build may still be running, so its id and its mark are left to it. Until then its rows count as unknown. #}
+    {% set is_single_job_build, definition = false, "" %}
+  {% elif needs_mark and not (is_marked and stagewrite_mark_build(relation, build_id, is_single_job_build, is_marked)) %}
     {# The rows are of an unknown build. It needs an id, or the next such build would leave the script ids unchanged. #}
     {% set build_id, is_single_job_build, definition = invocation_id, false, "" %}
     {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'stagewrite.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     affect
  * @param shouldAbortOnFailure whether a failed job is aborted, for a client that never resumes one
  * @param shouldOnlyStage whether a write stops before it changes anything that readers see
+ * @param isResumeOnly whether a write only commits the job that an earlier submission has staged
  * @param submissionId a random text that only the polls of one run share. It is a query parameter,
  *     because a coordinator of release 0.4.0 refuses an unknown property
  */
@@ -32,6 +33,8 @@ public record SqlSubmission(
         boolean shouldAbortOnFailure,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean shouldOnlyStage,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean isResumeOnly,
     @JsonIgnore @Nullable String submissionId) {
 
   /** Refuses a submission without a script. */
@@ -46,7 +49,7 @@ public record SqlSubmission(
       boolean shouldRestart,
       int priority,
       @Nullable IncrementalMode incremental) {
-    this(script, statementNumber, shouldRestart, priority, incremental, false, false, null);
+    this(script, statementNumber, shouldRestart, priority, incremental, false, false, false, null);
   }
 
   /** Returns the submission of the script's first statement, with default settings. */
@@ -64,6 +67,7 @@ public record SqlSubmission(
         incremental,
         true,
         shouldOnlyStage,
+        isResumeOnly,
         submissionId);
   }
 
@@ -77,6 +81,7 @@ public record SqlSubmission(
         incremental,
         shouldAbortOnFailure,
         true,
+        isResumeOnly,
         submissionId);
   }
 
@@ -90,6 +95,7 @@ public record SqlSubmission(
         incremental,
         shouldAbortOnFailure,
         shouldOnlyStage,
+        isResumeOnly,
         value);
   }
 
@@ -102,6 +108,7 @@ public record SqlSubmission(
         incremental,
         shouldAbortOnFailure,
         shouldOnlyStage,
+        isResumeOnly,
         submissionId);
   }
 }

@@ -268,6 +268,9 @@ record StatementRunner(
             .withRestart(submission.shouldRestart())
             .withPriority(submission.priority())
             .withCommit(!submission.shouldOnlyStage());
+    if (submission.isResumeOnly()) {
+      job = job.toResumeOnly();
+    }
     if (submission.shouldOnlyStage()
         || submission.script().listStatements().stream()
             .skip(number)
