@@ -15,7 +15,10 @@ is also accepted after it, and no fix is possible. A check that Stagewrite store
 ## A spec id that is given to other fields during the request
 
 An overwrite returns to the unused spec S. The rival expires S, creates other fields under its id from partition fields that exist, and restores the default. All asserted values are then as before,
-so only an update that fails could tell the two states apart. None of these is safe, by reading Iceberg's `TableMetadata.Builder`:
+so only an update that fails could tell the two states apart. [A guard](reused-catalog-ids.md) now does so, and the same for schemas. Two cases stay open:
+the rival also creates the fields of S again under another id, and restores the highest id; or it strikes during a second try, which has no guard.
+
+An earlier version of this entry claimed that no request could detect the race, which an independent tester (a model) disproved. It had considered only these options, by reading Iceberg's `TableMetadata.Builder`:
 
 | Option | Why it fails |
 |---|---|

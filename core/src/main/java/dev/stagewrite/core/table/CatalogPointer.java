@@ -236,7 +236,11 @@ public final class CatalogPointer implements VersionPointer {
     String request =
         UpdateTableRequestParser.toJson(
             CatalogRequests.buildCommit(
-                requireNonNull(base).metadata(), next, () -> supportsSchemaRemoval(next)));
+                requireNonNull(base).metadata(),
+                next,
+                () -> supportsSchemaRemoval(next),
+                // A catalog that refuses the guard itself must accept the next try.
+                /* guardsReusedIds= */ fencedCommitCount.get() == 0));
     return new PreparedUpdate(
         new PointerUpdate(
             null,
@@ -290,7 +294,7 @@ public final class CatalogPointer implements VersionPointer {
 
   @Override
   public void resolveUpdate(PointerUpdate update) {
-    if (applyUpdate(update)) {
+    if (applyUpdate(CatalogRequests.renewTimestamp(update, environment.clock().millis()))) {
       return;
     }
     TableHead head = loadHead();

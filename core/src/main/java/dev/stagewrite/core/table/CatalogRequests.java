@@ -1,7 +1,9 @@
 package dev.stagewrite.core.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stagewrite.core.Json;
 import java.util.ArrayList;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds the requests of rules 20 and 21. */
 final class CatalogRequests {
   /** In an update, the id of the schema, spec or sort order that the same request added. */
-  private static final int LAST_ADDED_ID = -1;
+  static final int LAST_ADDED_ID = -1;
 
   /**
    * The number of specs, and of schemas, that rivals may add during one request without going
@@ -41,10 +43,15 @@ final class CatalogRequests {
    * Returns the request that changes {@code base} to {@code next}, which has one more snapshot.
    *
    * @param supportsSchemaRemoval is called only if {@code next} adds a schema
+   * @param guardsReusedIds whether the request has a {@link ReusedIdGuard}
    */
   static UpdateTableRequest buildCommit(
-      TableMetadata base, TableMetadata next, BooleanSupplier supportsSchemaRemoval) {
-    List<MetadataUpdate> updates = listDefinitionUpdates(base, next, supportsSchemaRemoval);
+      TableMetadata base,
+      TableMetadata next,
+      BooleanSupplier supportsSchemaRemoval,
+      boolean guardsReusedIds) {
+    List<MetadataUpdate> updates =
+        listDefinitionUpdates(base, next, supportsSchemaRemoval, guardsReusedIds);
     SnapshotRef main = base.ref(SnapshotRef.MAIN_BRANCH);
     // The branch keeps its retention settings.
     ObjectNode branch =
@@ -85,6 +92,28 @@ final class CatalogRequests {
                 new UpdateRequirement.AssertDefaultSortOrderID(base.defaultSortOrderId())));
     AnchorSnapshot.findAbsenceRequirement(base).ifPresent(requirements::add);
     return new UpdateTableRequest(requirements, updates);
+  }
+
+  /**
+   * Returns {@code update} with its snapshot dated no earlier than {@code nowMillis}. Both have one
+   * sequence number, so at most one applies.
+   */
+  static PointerUpdate renewTimestamp(PointerUpdate update, long nowMillis) {
+    PointerUpdate.CatalogCommit commit = requireNonNull(update.catalogCommit());
+    ObjectNode request = Json.decodeValue(commit.requestJson().getBytes(UTF_8), ObjectNode.class);
+    for (JsonNode entry : request.path("updates")) {
+      if (entry.get("snapshot") instanceof ObjectNode snapshot) {
+        snapshot.put("timestamp-ms", Math.max(nowMillis, snapshot.get("timestamp-ms").longValue()));
+      }
+    }
+    return new PointerUpdate(
+        update.baseEtag(),
+        update.pointerValue(),
+        new PointerUpdate.CatalogCommit(
+            commit.tableUuid(),
+            commit.sequenceNumber(),
+            commit.deadlineMillis(),
+            request.toString()));
   }
 
   /** Returns a request that removes a schema which does not exist. */
@@ -139,7 +168,10 @@ final class CatalogRequests {
   }
 
   private static List<MetadataUpdate> listDefinitionUpdates(
-      TableMetadata base, TableMetadata next, BooleanSupplier supportsSchemaRemoval) {
+      TableMetadata base,
+      TableMetadata next,
+      BooleanSupplier supportsSchemaRemoval,
+      boolean guardsReusedIds) {
     List<MetadataUpdate> updates = new ArrayList<>();
     if (next.formatVersion() != base.formatVersion()) {
       updates.add(new MetadataUpdate.UpgradeFormatVersion(next.formatVersion()));
@@ -153,7 +185,10 @@ final class CatalogRequests {
         updates.add(new MetadataUpdate.SetCurrentSchema(next.currentSchemaId()));
       }
     } else if (next.currentSchemaId() != base.currentSchemaId()) {
-      updates.add(new MetadataUpdate.SetCurrentSchema(next.currentSchemaId()));
+      updates.addAll(
+          guardsReusedIds
+              ? ReusedIdGuard.listSchemaUpdates(base, next.schema())
+              : List.of(new MetadataUpdate.SetCurrentSchema(next.currentSchemaId())));
     }
     if (!base.specsById().containsKey(next.defaultSpecId())) {
       updates.add(new MetadataUpdate.AddPartitionSpec(next.spec()));
@@ -161,6 +196,8 @@ final class CatalogRequests {
       // higher id than the manifests state, and then refuses to remove its default spec.
       updates.add(new MetadataUpdate.SetDefaultPartitionSpec(LAST_ADDED_ID));
       updates.add(new MetadataUpdate.RemovePartitionSpecs(listIdsAbove(next.defaultSpecId())));
+    } else if (next.defaultSpecId() != base.defaultSpecId() && guardsReusedIds) {
+      updates.addAll(ReusedIdGuard.listSpecUpdates(base, next));
     }
     if (next.defaultSpecId() != base.defaultSpecId()) {
       // The staged manifests contain this id, so the commit must fail if the catalog reuses
@@ -176,7 +213,7 @@ final class CatalogRequests {
     return updates;
   }
 
-  private static Set<Integer> listIdsAbove(int id) {
+  static Set<Integer> listIdsAbove(int id) {
     return IntStream.rangeClosed(id + 1, id + RIVAL_SPEC_LIMIT).boxed().collect(Collectors.toSet());
   }
 }

@@ -13,7 +13,9 @@ import java.nio.ByteBuffer;
  * Iceberg's readers ignore it, and its writers drop it.
  */
 public final class MetadataChecksum {
-  private static final String PREFIX = "{\"stagewrite-crc32c\":\"";
+  static final String PROPERTY = "stagewrite-crc32c";
+
+  private static final String PREFIX = "{\"" + PROPERTY + "\":\"";
   private static final int CONTENT_OFFSET = PREFIX.length() + 8;
 
   private MetadataChecksum() {}

@@ -256,6 +256,20 @@ public final class MetadataEditor {
   /** Gives the snapshot that {@link #addSnapshot} has added the present time. */
   public void renewTimestamp() {
     timestampMillis = Math.max(timestampMillis, clock.millis());
+    setTimestamp(root, timestampMillis);
+  }
+
+  /** Returns the metadata file {@code content} with another time for its last snapshot. */
+  static byte[] encodeWithTimestamp(byte[] content, long timestampMillis) {
+    ObjectNode root = Json.decodeValue(content, ObjectNode.class);
+    root.remove(MetadataChecksum.PROPERTY);
+    setTimestamp(root, timestampMillis);
+    byte[] encoded = Json.encodeValue(root);
+    // The absence of a checksum identifies a file of release 0.1.0.
+    return MetadataChecksum.hasChecksum(content) ? MetadataChecksum.addChecksum(encoded) : encoded;
+  }
+
+  private static void setTimestamp(ObjectNode root, long timestampMillis) {
     root.put("last-updated-ms", timestampMillis);
     for (String name : List.of("snapshots", "snapshot-log")) {
       JsonNode entries = root.get(name);

@@ -7,6 +7,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The object {@code metadata/version-hint.text} as the version pointer (rules 4 to 6). */
 record ObjectPointer(Table table) implements VersionPointer {
+  /** A younger intent is repeated unchanged, which saves a metadata file. */
+  private static final long INTENT_AGE_LIMIT_MILLIS = 1000;
+
   @Override
   public Optional<TableHead> readHead(boolean isWriter) {
     return new HeadReader(table, isWriter).readHead();
@@ -70,7 +74,7 @@ record ObjectPointer(Table table) implements VersionPointer {
   public void resolveUpdate(PointerUpdate update) {
     Optional<String> damage = findDamage(update);
     if (damage.isEmpty()) {
-      applyUpdate(update);
+      applyUpdate(renewTimestamp(update));
       return;
     }
     TableHead head = table.findHead().orElse(null);
@@ -91,6 +95,33 @@ record ObjectPointer(Table table) implements VersionPointer {
     if (applyUpdate(fence)) {
       table.createPointerRecord(fence.pointerValue());
     }
+  }
+
+  /**
+   * Returns an update that publishes the snapshot of {@code update} with the present time. Both
+   * have one base, so at most one applies, and one pointer number, so rule 11 retains both files.
+   */
+  private PointerUpdate renewTimestamp(PointerUpdate update) {
+    TableLayout layout = table.getLayout();
+    Location location = layout.getMetadataFile(update.pointerValue());
+    byte[] content = table.getStore().getObject(location).map(StoredObject::content).orElse(null);
+    long nowMillis = table.getEnvironment().clock().millis();
+    // Cleanup deletes the file only after the pointer has left the base.
+    if (content == null
+        || nowMillis - Table.parseMetadata(location, content).lastUpdatedMillis()
+            < INTENT_AGE_LIMIT_MILLIS) {
+      return update;
+    }
+    PointerUpdate renewed =
+        table.prepareUpdate(
+            update.baseEtag(), TableHead.parseNumber(update.pointerValue()).orElseThrow());
+    table
+        .getStore()
+        .putObject(
+            layout.getMetadataFile(renewed.pointerValue()),
+            Payload.of(MetadataEditor.encodeWithTimestamp(content, nowMillis)).withReserveAccess(),
+            WriteCondition.NONE);
+    return renewed;
   }
 
   /** Describes a missing or corrupt file among those that {@code update} adds to the table. */

@@ -53,6 +53,7 @@ final class UpgradeSnapshot {
     return CatalogRequests.buildCommit(
         head.metadata(),
         Table.parseMetadata(name, editor.encodeMetadata(name)),
-        /* supportsSchemaRemoval= */ () -> false);
+        /* supportsSchemaRemoval= */ () -> false,
+        /* guardsReusedIds= */ false);
   }
 }

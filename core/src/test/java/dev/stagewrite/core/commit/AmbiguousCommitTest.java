@@ -13,6 +13,7 @@ import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.status.JobSummary;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +23,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.iceberg.BaseTable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses appends, in which a second publication would double the rows. */
 class AmbiguousCommitTest {
@@ -75,6 +79,37 @@ class AmbiguousCommitTest {
             .isEqualTo(isCommitted ? List.of("a", "b", "c") : List.of());
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void intentIsDatedAtItsResolution(boolean isFirstVersion) {
+    if (!isFirstVersion) {
+      fixture.commitJob("base", APPEND);
+    }
+    Job job = fixture.stageJob("job", APPEND, "a");
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation == Operation.PUT && location.uri().endsWith("version-hint.text")) {
+            throw TestTable.createOutage();
+          }
+          return request.get();
+        };
+    assertFailure(new Committer(job)::commitJob, ErrorCode.OUTCOME_UNKNOWN);
+    fixture.fault = TestTable.NO_FAULT;
+    PointerUpdate intent = job.getStateMachine().readState().state().intent();
+    fixture.advanceClock(Duration.ofSeconds(20));
+    long retryMillis = fixture.table.getEnvironment().clock().millis();
+
+    new Committer(job).commitJob();
+
+    assertThat(fixture.table.applyUpdate(intent)).isFalse();
+    new GarbageCollector(fixture.table).collectTable(false);
+    BaseTable table = fixture.loadIcebergTable();
+    assertThat(table.currentSnapshot().timestampMillis()).isGreaterThanOrEqualTo(retryMillis);
+    assertThat(table.history().get(isFirstVersion ? 0 : 1).timestampMillis())
+        .isEqualTo(table.currentSnapshot().timestampMillis());
+    assertThat(fixture.readRows()).containsExactly("a");
   }
 
   @Test

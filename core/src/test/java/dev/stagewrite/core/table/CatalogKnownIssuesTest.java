@@ -71,20 +71,24 @@ class CatalogKnownIssuesTest {
     expectFailure(() -> assertThat(refusal).isNotNull());
   }
 
+  /** The rival swaps the ids of two unused specs, so the highest id and all fields remain. */
   @Test
   void reusedSpecIdKeepsItsFieldsDuringCommit() {
     engine.changeTable(
         table -> {
           table.updateSpec().addField("region").addField("amount").commit();
           table.updateSpec().removeField("amount").commit();
-          table.updateSpec().addField("amount").commit();
+          table.updateSpec().removeField("region").addField("amount").commit();
+          table.updateSpec().removeField("amount").commit();
+          table.updateSpec().addField("region").addField("amount").commit();
         });
     Job job = fixture.openJob("job", WriteMode.OVERWRITE, 0, "region");
     changeDuringCommit(
         table -> {
           table.expireSnapshots().cleanExpiredMetadata(true).commit();
           table.updateSpec().removeField("region").commit();
-          table.updateSpec().removeField("amount").commit();
+          table.updateSpec().removeField("amount").addField("region").commit();
+          table.updateSpec().removeField("region").commit();
           table.updateSpec().addField("region").addField("amount").commit();
         });
 

@@ -306,6 +306,19 @@ class CatalogPointerTest extends VersionPointerContract {
     assertFailure(fixture.table::loadHead, ErrorCode.INVALID_INPUT, "scan-planning-mode=server");
   }
 
+  @Test
+  void intentIsDatedAtItsResolution() {
+    Job job = fixture.stageJob("job", APPEND, "a");
+    interruptCommit(job, handler -> {});
+    fixture.advanceClock(Duration.ofSeconds(2));
+    long retryMillis = fixture.table.getEnvironment().clock().millis();
+
+    assertThat(new Committer(job).commitJob().version()).isEqualTo(1);
+
+    assertThat(fixture.table.loadHead().metadata().currentSnapshot().timestampMillis())
+        .isGreaterThanOrEqualTo(retryMillis);
+  }
+
   /** Leaves the job COMMITTING, after passing the handler of its request to {@code action}. */
   private void interruptCommit(Job job, Consumer<Supplier<RESTResponse>> action) {
     AtomicBoolean isSent = new AtomicBoolean();
