@@ -282,6 +282,18 @@ class StagewriteAdapter(SQLAdapter):
         return response
 
     @available
+    def try_append_once(
+        self, sql: str, job_id: str, table: str, build_id: str
+    ) -> AdapterResponse | None:
+        """Do `append_once`, but return None if `job_id` has run with other SQL."""
+        try:
+            return self.append_once(sql, job_id, table, build_id)
+        except DbtRuntimeError as error:
+            if "belongs to a script with other text" in str(error.__cause__):
+                return None
+            raise
+
+    @available
     def mark_build(self, sql: str, build_id: str) -> bool:
         """Run `sql` once for `build_id`. Return False if it was undone or aborted."""
         script_id = _format_script_id("dbt-build-mark", build_id)

@@ -48,15 +48,26 @@
   {% else %}
     {% set columns = stagewrite_match_columns(relation, sql) %}
     {% set query = sql if is_single_job_build else stagewrite_format_key_check(relation, sql, job_id) %}
-    {% set script = "INSERT INTO " ~ relation ~ " BY NAME FROM (" ~ query ~ "\n)" %}
+    {% set script = stagewrite_format_append(relation, query) %}
     {% if flags.EMPTY %}
       {% do stagewrite_change_rows(script) %}
     {% else %}
       {% do write(script) %}
-      {% do store_result("main", response=adapter.append_once(script, job_id, relation | string, build_id)) %}
+      {% set append = adapter.try_append_once if is_single_job_build and config.get("job_key") else adapter.append_once %}
+      {% set response = append(script, job_id, relation | string, build_id) %}
+      {% if response is none %}
+        {# If this job_id ran before the build's mark, its script has the key check. #}
+        {% set script = stagewrite_format_append(relation, stagewrite_format_key_check(relation, sql, job_id)) %}
+        {% set response = adapter.append_once(script, job_id, relation | string, build_id) %}
+      {% endif %}
+      {% do store_result("main", response=response) %}
     {% endif %}
     {% do stagewrite_drop_columns(relation, columns) %}
   {% endif %}
+{% endmacro %}
+
+{% macro stagewrite_format_append(relation, query) %}
+  {{ return("INSERT INTO " ~ relation ~ " BY NAME FROM (" ~ query ~ "\n)") }}
 {% endmacro %}
 
 {# Returns the rows of sql, and fails if the table has the job_key of one. The check is in the append, so a finished append skips it. #}
