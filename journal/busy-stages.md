@@ -43,6 +43,34 @@ So the stages take a fifth less, and the runs resolve the single changes only ro
 against 9.68 and 9.80. But `temperature_alerts`, which has no exchange and runs none of the changed code, rose most. In a control with two copies of the old build and the new one at once, it took
 4.3, 5.0 and 4.8 s, and `deduplicate_events` 13.1, 14.1 and 13.5. So this machine cannot resolve less than about a tenth, and a loss of a few percent is not excluded.
 
+## The nightly suite on an idle machine
+
+Release 0.4.0 (883dc210) and 8491fc83 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores. This compares all changes between them, not only those above.
+
+`bin/benchmark suite --scale 0.2 --stores 1 --cores 24 --engines stagewrite --queries nightly --runs 3`
+
+Each figure is the median of one invocation's three timed runs, and every result had the expected checksum. Both builds were slower in the first pair; during the first invocation of 883dc210, the virtual CPUs waited 30 s for their host, and otherwise under 3 s.
+
+| Seconds | 883dc210 | 8491fc83 |
+|---|---|---|
+| Geometric mean | 0.772, 0.658, 0.653 | 0.729, 0.648, 0.658 |
+| `quality_summary` | 0.50, 0.46, 0.48 | 0.47, 0.39, 0.40 |
+| `top_customers` | 0.45, 0.38, 0.39 | 0.44, 0.40, 0.37 |
+| `rolling_revenue` | 0.31, 0.24, 0.24 | 0.32, 0.24, 0.26 |
+| `temperature_alerts` | 0.74, 0.67, 0.67 | 0.82, 0.75, 0.76 |
+| `priced_deliveries` | 0.73, 0.65, 0.64 | 0.74, 0.62, 0.63 |
+| `monthly_statements` | 0.79, 0.71, 0.67 | 0.73, 0.68, 0.69 |
+| `shipment_milestones` | 0.96, 0.76, 0.78 | 0.84, 0.75, 0.88 |
+| `carrier_on_time_rate` | 0.57, 0.49, 0.47 | 0.48, 0.45, 0.47 |
+| `undelivered_shipments` | 0.36, 0.33, 0.26 | 0.33, 0.29, 0.34 |
+| `events_with_shipments` | 1.52, 1.35, 1.27 | 1.33, 1.22, 1.32 |
+| `deduplicate_events` | 2.35, 2.01, 1.93 | 2.07, 2.01, 1.94 |
+| `upsert_with_union` | 2.34, 1.92, 2.18 | 2.19, 2.07, 1.84 |
+| `changes_since_yesterday` | 0.69, 0.51, 0.59 | 0.67, 0.59, 0.52 |
+
+The mean is unchanged. **`temperature_alerts` is slower in all three pairs, by 11 to 13%,** and is the only such query. Its CPU time was 9.9, 9.8 and 9.6 s, and is 11.1, 10.2 and 9.6 s.
+Only `quality_summary` is faster in all three.
+
 ## What failed
 
 | Option | Result |

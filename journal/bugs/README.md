@@ -79,6 +79,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [completion-repeated-across-upgrade](completion-repeated-across-upgrade.md) | A multipart completion that was repeated across an upgrade got 404 |
 | [concurrent-cluster-start](concurrent-cluster-start.md) | Two cluster starts orphaned nodes |
 | [concurrent-queries-end-stream](concurrent-queries-end-stream.md) | Concurrent queries ended another client's result |
+| [concurrent-runners-of-a-script](concurrent-runners-of-a-script.md) | One of two concurrent runs of a script failed |
 | [concurrent-transfers-exhaust-memory](concurrent-transfers-exhaust-memory.md) | Concurrent transfers exhausted a store node's memory |
 | [concurrent-transfers-starve-each-other](concurrent-transfers-starve-each-other.md) | Concurrent transfers starved each other |
 | [condition-columns](condition-columns.md) | A condition read a column as NULL |
@@ -142,6 +143,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [csv-values-with-two-readings](csv-values-with-two-readings.md) | CSV values with two readings got one of them |
 | [cte-computed-twice](cte-computed-twice.md) | A CTE with several references was computed for each |
 | [cte-named-like-column-is-refused](cte-named-like-column-is-refused.md) | A sorted CTE with the name of a column is refused |
+| [dbt-append-after-drop](dbt-append-after-drop.md) | A dbt append committed to a table that was dropped and built again |
+| [dbt-append-before-build-mark](dbt-append-before-build-mark.md) | A dbt append made a concurrent full refresh fail |
 | [dbt-build-races-append](dbt-build-races-append.md) | A dbt append committed on a build that it had not seen |
 | [dbt-commit-without-client](dbt-commit-without-client.md) | A write of a killed dbt committed later |
 | [dbt-date-macro-offset](dbt-date-macro-offset.md) | dbt's date macros dropped a literal's offset |
@@ -164,7 +167,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [denied-table-log](denied-table-log.md) | A prefix inside a table was read if the table's log could not be listed |
 | [describe-large-table](describe-large-table.md) | DESCRIBE was refused on a large table |
 | [direct-reads-exhaust-memory](direct-reads-exhaust-memory.md) | Concurrent reads of new data files exhausted a store node's direct memory |
-| [directory-value-loses-leading-zero](directory-value-loses-leading-zero.md) | A directory's value was respelled in a text column |
+| [directory-value-loses-leading-zero](directory-value-loses-leading-zero.md) | A directory's value is respelled in a text column (open) |
 | [directory-values](directory-values.md) | Directories and empty files changed values and types |
 | [disk-copies-exhaust-spill-space](disk-copies-exhaust-spill-space.md) | Disk copies of stored exchange objects took the spill space |
 | [distinct-on-blocks-key-filter](distinct-on-blocks-key-filter.md) | A filter on a key of DISTINCT ON ran after the select list |
@@ -182,13 +185,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [empty-catalog-table-skips-creation](empty-catalog-table-skips-creation.md) | `CREATE TABLE IF NOT EXISTS ... AS` skipped the table that it had left empty |
 | [empty-column-in-statements](empty-column-in-statements.md) | An empty column or field got no type in INSERT and MERGE |
 | [empty-plan-json](empty-plan-json.md) | An empty serialized plan counted as success |
-| [empty-text-column-loses-type](empty-text-column-loses-type.md) | A column without values changed a table's type |
+| [empty-text-column-loses-type](empty-text-column-loses-type.md) | A column without values changes a table's type (open) |
 | [encryption-exit-code](encryption-exit-code.md) | Encryption settings for the bundled store gave exit code 1 |
 | [erased-value-in-manifest](erased-value-in-manifest.md) | An erased value stayed in the current manifest |
 | [error-names-file-of-number](error-names-file-of-number.md) | A failed conversion of a number did not name its file |
 | [error-names-input-file](error-names-input-file.md) | A failed conversion did not name its file |
 | [errors-taken-for-absence](errors-taken-for-absence.md) | A temporary error was taken for absence, damage or denied access |
-| [excluded-directory-hides-column](excluded-directory-hides-column.md) | `SELECT *` omits a column that only excluded directories have |
+| [excluded-directory-hides-column](excluded-directory-hides-column.md) | `SELECT *` omits a column that only excluded directories have (open) |
 | [expire-after-drop](expire-after-drop.md) | An expiry that outlasted a drop marked a new job as committed |
 | [expire-refuses-doubled-job](expire-refuses-doubled-job.md) | `expire` refused a table in which one job id was published twice |
 | [expiry-before-publication](expiry-before-publication.md) | expire counted from before a version was superseded |
@@ -224,7 +227,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [guard-repeats-random](guard-repeats-random.md) | A guard evaluated random() several times for one row |
 | [guards-refuse-valid-sql](guards-refuse-valid-sql.md) | Guards refused SQL that 0.2.0 ran |
 | [head-404](head-404.md) | A gateway's 404 made repair drop an intact version |
-| [headerless-csv-loses-first-row](headerless-csv-loses-first-row.md) | A first row of words above numbers is taken for a header |
+| [headerless-csv-loses-first-row](headerless-csv-loses-first-row.md) | A first row of words above numbers is taken for a header (open) |
 | [helm-upgrade-restarts-second-store-node](helm-upgrade-restarts-second-store-node.md) | A Helm upgrade restarted a store node while another was down |
 | [hidden-snapshots](hidden-snapshots.md) | `gc` deleted the files of a snapshot that its catalog hides |
 | [hidden-undecodable-name](hidden-undecodable-name.md) | A hidden file with a Latin-1 name refused its directory |
@@ -260,6 +263,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [json-functions-round-numbers](json-functions-round-numbers.md) | JSON functions other than lookups rounded numbers |
 | [json-lookup-rounds-number](json-lookup-rounds-number.md) | JSON lookups rounded numbers |
 | [json-strings-and-error-rows](json-strings-and-error-rows.md) | JSON strings became other numbers, and malformed rows escaped the error column |
+| [killed-commit-time](killed-commit-time.md) | The retry of a killed commit published the old time |
 | [killed-verify-blocks-copy](killed-verify-blocks-copy.md) | A killed verify stopped later backups |
 | [large-list-ends-engine](large-list-ends-engine.md) | A large list in an exchange ended the engine process |
 | [large-plan-exceeds-batch-indexes](large-plan-exceeds-batch-indexes.md) | A large plan reserved more batch indexes than a job has |
@@ -386,6 +390,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [retest-of-later-fixes](../retest-of-later-fixes.md) | Tests of the later fixes |
 | [retyped-column-changes-other-uses](retyped-column-changes-other-uses.md) | A column that was read as text changed its other uses |
 | [retyped-column-name-mapping](retyped-column-name-mapping.md) | A retyped column read NULL in the imported files of earlier versions |
+| [reused-catalog-ids](reused-catalog-ids.md) | A commit selected a schema or spec id that a rival had reassigned |
 | [reverted-schema-change](reverted-schema-change.md) | A commit reverted another engine's schema change |
 | [rewrite-accepts-extreme-value](rewrite-accepts-extreme-value.md) | A rewrite accepted a damaged value far outside its bounds |
 | [rewrite-copies-damage](rewrite-copies-damage.md) | A rewrite gave damaged data a valid checksum |
@@ -407,7 +412,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [script-record-disagrees-with-table](script-record-disagrees-with-table.md) | A repeated script trusted its record, or could never finish |
 | [script-record-names-locations](script-record-names-locations.md) | A script's record named locations, and forgot dropped tables |
 | [second-accept-leaves-job-aborted](second-accept-leaves-job-aborted.md) | Accepting a later pointer again left an expired, published job aborted |
-| [selected-cast-respells-code](selected-cast-respells-code.md) | A cast to text prints the inferred number |
+| [selected-cast-respells-code](selected-cast-respells-code.md) | A cast to text prints the inferred number (open) |
 | [selective-filter-reorders-rows](selective-filter-reorders-rows.md) | A selective filter changed the order that an aggregate saw |
 | [self-read-after-base](self-read-after-base.md) | A job read a later version than its base |
 | [self-read-under-other-name](self-read-under-other-name.md) | A job did not recognize its own table |
@@ -529,6 +534,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [truncated-infinity](truncated-infinity.md) | An infinite nanosecond timestamp became finite |
 | [truncated-nanoseconds](truncated-nanoseconds.md) | Nanoseconds were truncated before the query |
 | [truncated-output](truncated-output.md) | A command exited 0 with part of its output |
+| [tuple-subscript-compares-text](tuple-subscript-compares-text.md) | A subscript of an unnamed struct compared text |
 | [undecodable-file-names](undecodable-file-names.md) | Local files with undecodable names were skipped |
 | [underestimated-result-not-sorted](underestimated-result-not-sorted.md) | An underestimated result was not sorted across files |
 | [unfinished-copy-read-as-prefix](unfinished-copy-read-as-prefix.md) | A job read an unfinished copy as a prefix of Parquet files |
