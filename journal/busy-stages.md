@@ -23,7 +23,7 @@ warm-up. The machine had a load of 20 to 50 on 32 vCPUs, and equal runs differ b
 
 So the stages take a fifth less, and the runs resolve the single changes only roughly. The figures below that come from a profile are from one run each.
 
-- **The join does not wait for the deduplication.** Its scan read the deduplication's key only to check the outranked positions, and DuckDB's anti join took 2.6 s. Now it sends the outranked rows too, and the
+- **The join does not wait for the deduplication** ([removed](#the-deferred-deduplication-was-removed)). Its scan read the deduplication's key only to check the outranked positions, and DuckDB's anti join took 2.6 s. Now it sends the outranked rows too, and the
   last scan drops them. That stage and the ranking also overlap. The planner requires that no expression of the first scan or the join can fail, since one machine would not evaluate it for an
   outranked row, and that the statistics suggest at most 1.1 rows for each key. They can miss keys that repeat only across files. The join then receives all those rows; that loss was not measured.
 - **Every outranked position is still checked.** The first form dropped rows after the matches were attached, which checked only the quarter that had a match. The scan now decodes both sets of rows, and pairs
@@ -36,6 +36,23 @@ So the stages take a fifth less, and the runs resolve the single changes only ro
 - **Chains, one link at a time.** A lookup followed its chain with a branch that waited for a cache miss. With build partitions of 1.1 million rows the join took 6.7, 6.6 and 5.5 s, and then 4.5, 5.9 and 5.7.
 - **Partitions that fit the heap.** With 2.4 million build rows in a partition the join is [refined](refined-partitions.md), and takes 11.7, 10.0 and 10.4 s. By calculation the 308 GB run had 512 such partitions.
   An exchange now has one for each 8 MB, up to 1,024. That rule was not run at a size at which it applies.
+
+## The deferred deduplication was removed
+
+An independent tester (a model) found two regressions of that change before a release.
+
+- **An outranked row failed a valid query.** The planner trusted `ExpressionFailures`, which [was wrong for `make_timestamp`](bugs/functions-listed-as-total-can-fail.md). Implicit casts are not examined there either.
+- **Outranked rows multiplied the join's work.** The planner bounded their number, but not their matches. With 30,000 outranked rows and 10,000 build rows of one placeholder key, the join returned
+  300,937,663 rows in place of 937,663, and the job took 35.7 s against 1.9 s with 0.4.0. With 30 daily snapshots in separate files, the statistics missed the repeats, and it took 9.3 and 11.2 s against 7.2 and 7.6 s.
+
+| Option | Result |
+|---|---|
+| Defer only for unique build keys | Parquet statistics cannot prove that. Measuring it needs a stage over the build keys and a second plan chosen at run time. It would repair neither the snapshots nor the errors. Not built |
+| Remove the deferral | Chosen. The join again receives only rows that the deduplication kept, so both regressions are impossible |
+
+The code is in `bd9a9b6a` and `f3b18977`. The bound from the build side and the faster fill of NULL rows remain. The tester's second job now takes 3 s against 2 s with 0.4.0 (whole seconds, one run), and its join returns 937,663 rows.
+`surcharges.sql` on 8 million events has the oracle's checksum. Its join's scan again reads the deduplication's keys and waits for the ranking, which cost 2.6 s of 57 in the profile above.
+The last row of the table above includes the deferral, and was not measured again. `PositionJoinTest.joinReceivesNoOutrankedRows` is the test.
 
 ## The suites
 

@@ -1,8 +1,6 @@
 package dev.stagewrite.plan;
 
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An inner join of all numbered rows of a SPLIT scan with the matches that a BY_SPLIT exchange has
@@ -11,10 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param splitIdColumn the exchange's column with a match's split
  * @param numberColumn the exchange's column with the number of the matched row, from 1
- * @param droppedRows the rows that an anti join removes before the join, if there is one. They are
- *     decoded too, for their check, and each exchange has NULLs for the rows that only the other
- *     has
- * @param viewSql pairs the rows of {@code scanView} with those of the exchanges by position
+ * @param viewSql pairs the rows of {@code scanView} with those of {@code matchesView} by position
  * @param replacements for each of the stage's queries, the same query over {@code viewName}
  */
 public record AttachedMatches(
@@ -22,17 +17,7 @@ public record AttachedMatches(
     String matchesView,
     String splitIdColumn,
     String numberColumn,
-    @Nullable Positions droppedRows,
     String viewName,
     String viewSql,
     Map<String, String> replacements)
-    implements QueryReplacements {
-  /** A BY_SPLIT exchange, and its columns with a row's split and its number from 1. */
-  public record Positions(String viewName, String splitIdColumn, String numberColumn) {}
-
-  /** Returns the exchanges that {@code viewSql} reads. */
-  public List<Positions> listExchanges() {
-    Positions matches = new Positions(matchesView, splitIdColumn, numberColumn);
-    return droppedRows == null ? List.of(matches) : List.of(matches, droppedRows);
-  }
-}
+    implements QueryReplacements {}

@@ -6,7 +6,6 @@ import dev.stagewrite.plan.AttachedMatches;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Join;
-import dev.stagewrite.sql.relation.JoinKey;
 import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.OpaqueQuery;
 import dev.stagewrite.sql.relation.Operator;
@@ -19,101 +18,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Finds the last join of a {@link PositionJoinPlanner}, if it can be {@link AttachedMatches}. */
 final class AttachedMatchesPlanner {
   private static final String VIEW_NAME = "attached_matches";
-
-  /** The right side of {@code join}, which reads a BY_SPLIT exchange. */
-  private record Exchange(Join join, Scan scan, AttachedMatches.Positions positions) {}
 
   private AttachedMatchesPlanner() {}
 
   /** {@code printer} returns the SQL that the stage stores for a query. */
   static Optional<AttachedMatches> findHint(
       Subplan subplan, List<StageQuery> queries, Function<StageQuery, String> printer) {
-    // An opaque query may scan one of its tables several times.
-    if (subplan.root().streamOperators().anyMatch(OpaqueQuery.class::isInstance)) {
-      return Optional.empty();
-    }
     List<String> views = JoinFilterPlanner.listViews(subplan.root());
     for (Operator operator : subplan.root().streamOperators().toList()) {
-      if (!(operator instanceof Join join && join.type() == JoinType.INNER)) {
-        continue;
-      }
-      Join dropping =
-          join.left() instanceof Join left
-                  && left.type() == JoinType.ANTI
-                  && !left.conditions().isEmpty()
-              ? left
-              : null;
-      Operator numbered = dropping == null ? join.left() : dropping.left();
-      Exchange matches = findExchange(join.withInputs(numbered, join.right())).orElse(null);
-      Exchange dropped = dropping == null ? null : findExchange(dropping).orElse(null);
-      if (matches != null && (dropping == null || dropped != null)) {
-        Operator rows = ((Window) numbered).input();
-        String pairsSql =
-            "FROM (%s) POSITIONAL JOIN (%s)"
-                .formatted(
-                    printer.apply(StageQuery.of(rows)),
-                    printer.apply(StageQuery.of(matches.scan())));
+      // An opaque query may scan one of its tables several times.
+      if (operator instanceof Join join
+          && join.type() == JoinType.INNER
+          && DirectScanPlanner.joinsByRowNumber(join)
+          && join.right() instanceof Project project
+          && project.input() instanceof Filter filter
+          && filter.input() instanceof Scan matches
+          && subplan.root().streamOperators().noneMatch(OpaqueQuery.class::isInstance)) {
+        Operator rows = ((Window) join.left()).input();
+        String splitId = Expression.listColumns(filter.conditions()).iterator().next();
         return findScan(rows)
             .filter(scan -> Collections.frequency(views, scan.sourceName()) == 1)
             .map(
                 scan ->
                     new AttachedMatches(
                         scan.sourceName(),
-                        matches.positions().viewName(),
-                        matches.positions().splitIdColumn(),
-                        matches.positions().numberColumn(),
-                        dropped == null ? null : dropped.positions(),
+                        matches.sourceName(),
+                        requireNonNull(matches.sourceColumns().get(splitId)),
+                        requireNonNull(
+                            matches.sourceColumns().get(join.keys().get(0).rightColumn())),
                         VIEW_NAME,
-                        dropped == null ? pairsSql : formatAntiJoin(pairsSql, dropped, printer),
+                        "FROM (%s) POSITIONAL JOIN (%s)"
+                            .formatted(
+                                printer.apply(StageQuery.of(rows)),
+                                printer.apply(StageQuery.of(matches))),
                         listReplacements(join, queries, printer)));
       }
     }
     return Optional.empty();
-  }
-
-  /** Returns the right side of {@code join}, if it has the positions of the numbered left rows. */
-  private static Optional<Exchange> findExchange(Join join) {
-    Operator right = join.right();
-    while (right instanceof Project project && project.items().isEmpty()) {
-      right = project.input();
-    }
-    if (!(DirectScanPlanner.joinsByRowNumber(join)
-        && right instanceof Filter filter
-        && filter.input() instanceof Scan scan)) {
-      return Optional.empty();
-    }
-    String splitId = Expression.listColumns(filter.conditions()).iterator().next();
-    return Optional.of(
-        new Exchange(
-            join,
-            scan,
-            new AttachedMatches.Positions(
-                scan.sourceName(),
-                requireNonNull(scan.sourceColumns().get(splitId)),
-                requireNonNull(scan.sourceColumns().get(join.keys().get(0).rightColumn())))));
-  }
-
-  /**
-   * Keeps the pairs without a position in {@code dropped}, and checks the others. A check is
-   * volatile, so DuckDB moves no later filter below it.
-   */
-  private static String formatAntiJoin(
-      String pairsSql, Exchange dropped, Function<StageQuery, String> printer) {
-    JoinKey numbers = dropped.join().keys().get(0);
-    return "FROM (SELECT *, %1$s AS %2$s %3$s POSITIONAL JOIN (%4$s)) WHERE CASE WHEN %1$s IS NULL THEN true ELSE NOT (%5$s) END"
-        .formatted(
-            numbers.rightColumn(),
-            numbers.leftColumn(),
-            pairsSql,
-            printer.apply(StageQuery.of(dropped.scan())),
-            dropped.join().conditions().stream()
-                .map(Expression::getSql)
-                .collect(Collectors.joining(" AND ")));
   }
 
   /** Returns the scan whose rows {@code operator} has, each once. */

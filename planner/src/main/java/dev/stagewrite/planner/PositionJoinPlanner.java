@@ -6,8 +6,6 @@ import dev.stagewrite.plan.BatchDescription;
 import dev.stagewrite.plan.ReadMode;
 import dev.stagewrite.planner.estimate.Estimate;
 import dev.stagewrite.planner.estimate.Estimator;
-import dev.stagewrite.sql.analysis.ExpressionFailures;
-import dev.stagewrite.sql.relation.ColumnPruner;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.Filter;
 import dev.stagewrite.sql.relation.Join;
@@ -16,16 +14,14 @@ import dev.stagewrite.sql.relation.JoinType;
 import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.Project;
 import dev.stagewrite.sql.relation.Window;
-import dev.stagewrite.sql.syntax.SqlExpression;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a partitioned join whose probe rows are wide. Only their keys and positions are exchanged
@@ -42,9 +38,6 @@ final class PositionJoinPlanner {
   /** A slot exchanges this much in about ten times the fixed time of a stage. */
   private static final double MINIMUM_SLOT_BYTES = 10_000_000;
 
-  /** With more rows for each key, joining the outranked ones costs more than it saves. */
-  private static final double MAXIMUM_KEY_ROW_COUNT = 1.1;
-
   private final PlanningContext context;
   private final SplitPositions positions;
   private final PlannerSettings settings;
@@ -54,9 +47,8 @@ final class PositionJoinPlanner {
    * The operator of the probe side that first has each row's number in its split.
    *
    * @param rows the numbered rows, of which {@code selection} may keep only some
-   * @param deferredSelection {@code selection}, if only the last scan applies it
    */
-  private record Numbering(Operator selection, Window rows, @Nullable Join deferredSelection) {
+  private record Numbering(Operator selection, Window rows) {
     String getColumn() {
       return rows.calls().keySet().iterator().next();
     }
@@ -108,17 +100,11 @@ final class PositionJoinPlanner {
       Operator numbered =
           DeduplicationPlanner.numberRows(probe.root(), context.factory().createColumn());
       Subplan rows = SplitPositions.assignBatches(probe, splits).addOperator(numbered);
-      Numbering numbering = new Numbering(rows.root(), (Window) rows.root(), null);
+      Numbering numbering = new Numbering(rows.root(), (Window) rows.root());
       return Optional.of(planStages(rows, numbering, check, narrowColumns, buildColumns, joiner));
     }
     return findSelection(probe.root())
         .filter(unused -> hasFixedSplits(probe))
-        .map(
-            selection ->
-                new Numbering(
-                    selection,
-                    (Window) selection.left(),
-                    canDeferSelection(join, probe, selection, narrowColumns) ? selection : null))
         .map(numbering -> planStages(probe, numbering, check, narrowColumns, buildColumns, joiner));
   }
 
@@ -172,46 +158,18 @@ final class PositionJoinPlanner {
   }
 
   /** Finds the last stage of a deduplication, below operators that keep each row at most once. */
-  private static Optional<Join> findSelection(Operator operator) {
+  private static Optional<Numbering> findSelection(Operator operator) {
     if (operator instanceof Join join && DirectScanPlanner.selectsByRowNumber(join)) {
-      return Optional.of(join)
-          .filter(unused -> Determinism.repeatsOrder(((Window) join.left()).input()));
+      Window rows = (Window) join.left();
+      return Determinism.repeatsOrder(rows.input())
+          ? Optional.of(new Numbering(join, rows))
+          : Optional.empty();
     }
     return (operator instanceof Project || operator instanceof Filter)
             && !operator.isVolatile()
             && operator.listExpressions().stream().noneMatch(Expression::hasUnnest)
         ? findSelection(operator.listInputs().get(0))
         : Optional.empty();
-  }
-
-  /**
-   * Returns whether {@code join} may also receive the rows that {@code selection} drops: they are
-   * few, and cannot raise an error. The join then needs neither the deduplication's keys nor its
-   * stages.
-   */
-  private static boolean canDeferSelection(
-      Join join, Subplan probe, Join selection, List<String> narrowColumns) {
-    Window rows = (Window) selection.left();
-    List<String> keys =
-        Expression.listColumns(selection.conditions()).stream()
-            .filter(rows.input().listColumns()::contains)
-            .toList();
-    List<Expression> expressions = new ArrayList<>(join.conditions());
-    for (Operator operator = ColumnPruner.pruneColumns(probe.root(), narrowColumns);
-        !(operator instanceof Join);
-        operator = operator.listInputs().get(0)) {
-      expressions.addAll(operator.listExpressions());
-    }
-    return selection.type() == JoinType.ANTI
-        && join.type() != JoinType.SINGLE
-        && MAXIMUM_KEY_ROW_COUNT * probe.estimate().countGroups(keys)
-            >= probe.estimate().unfilteredRowCount()
-        && expressions.stream().noneMatch(PositionJoinPlanner::canFail);
-  }
-
-  private static boolean canFail(Expression expression) {
-    return !expression.equals(DeduplicationPlanner.FIRST_RANK)
-        && expression.findTree(SqlExpression.class).map(ExpressionFailures::canFail).orElse(true);
   }
 
   private static boolean hasFixedSplits(Subplan probe) {
@@ -233,18 +191,10 @@ final class PositionJoinPlanner {
     String number = numbering.getColumn();
     String splitId = context.factory().createColumn();
     String matchedNumber = context.factory().createColumn();
-    Join deferred = numbering.deferredSelection();
-    Operator numbered =
-        replaceSelection(
-            probe.root(),
-            numbering,
-            deferred == null ? numbering.selection() : numbering.rows(),
-            List.of(number));
     Subplan narrow =
         SplitPositions.pruneColumns(
-            deferred == null
-                ? probe.withRoot(numbered)
-                : SplitPositions.removePositions(probe, numbered),
+            probe.withRoot(
+                replaceSelection(probe.root(), numbering, numbering.selection(), List.of(number))),
             Operator.mergeColumns(narrowColumns, List.of(number)));
     Subplan matches =
         joiner
@@ -260,18 +210,22 @@ final class PositionJoinPlanner {
             .selectColumns(
                 Operator.mergeColumns(List.of(splitId, matchedNumber), buildColumns),
                 Map.of(check.fingerprintColumn(), check.computeFingerprint()));
-    Subplan lastScan =
-        deferred == null ? SplitPositions.removePositions(probe, probe.root()) : probe;
+    List<Source> scans =
+        probe.sources().stream().filter(Source.InputScan.class::isInstance).toList();
     Subplan returned =
-        positions.returnPositions(matches, splitId, lastScan, SplitPositions.getBatches(lastScan));
+        positions.returnPositions(
+            matches,
+            splitId,
+            new Subplan(probe.root(), scans, Map.of(), probe.estimate(), List.of()),
+            Objects.requireNonNull(((Source.InputScan) scans.get(0)).division()).batches());
     List<String> attachedColumns =
         Operator.mergeColumns(buildColumns, List.of(check.fingerprintColumn()));
-    // Unless the selection is deferred, the matches have only rows that it kept.
+    // The matches have only rows that the selection kept.
     Join attached =
         new Join(
             JoinType.INNER,
             false,
-            deferred == null ? numbering.rows() : deferred,
+            numbering.rows(),
             Project.keepColumns(
                 returned.root(), Operator.mergeColumns(List.of(matchedNumber), attachedColumns)),
             List.of(new JoinKey(number, JoinKey.EQUAL, matchedNumber)),

@@ -1,7 +1,5 @@
 package dev.stagewrite.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.stagewrite.exchange.ExchangeWriter;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.plan.BatchDescription;
@@ -18,7 +16,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -88,7 +85,7 @@ record SplitPositions(PlanningContext context, ExchangePlanner exchanges, int sl
         List.of());
   }
 
-  /** Adds to each of {@code splits} the part of the exchange {@code viewName} that holds its id. */
+  /** Gives each of {@code splits} the part of the exchange {@code viewName} that holds its id. */
   private List<BatchDescription> addRanges(List<BatchDescription> splits, String viewName) {
     ExchangeSink sink = new ExchangeSink(List.of(), List.of("id")).withKeyPeriod(splits.size());
     List<Integer> parts =
@@ -101,14 +98,13 @@ record SplitPositions(PlanningContext context, ExchangePlanner exchanges, int sl
                 row -> row.getInt(1));
     return IntStream.range(0, splits.size())
         .mapToObj(
-            id -> {
-              Map<String, ExchangeRange> ranges = new TreeMap<>(splits.get(id).ranges());
-              ranges.put(
-                  viewName,
-                  new ExchangeRange(
-                      0, 0, parts.get(id), parts.get(id) + 1, 1 << HASH_PART_BITS, 0));
-              return new BatchDescription(splits.get(id).splits(), ranges);
-            })
+            id ->
+                new BatchDescription(
+                    splits.get(id).splits(),
+                    Map.of(
+                        viewName,
+                        new ExchangeRange(
+                            0, 0, parts.get(id), parts.get(id) + 1, 1 << HASH_PART_BITS, 0))))
         .toList();
   }
 
@@ -116,22 +112,7 @@ record SplitPositions(PlanningContext context, ExchangePlanner exchanges, int sl
     Map<String, String> keyColumns = new HashMap<>();
     scans.sources().forEach(source -> keyColumns.put(source.viewName(), "its files"));
     KeyDivision division = new KeyDivision(keyColumns, "fixed splits", batches);
-    return scans.fixDivision(
-        source -> source instanceof Source.InputScan scan ? scan.withDivision(division) : source);
-  }
-
-  /** Returns the batches that {@link #assignBatches} gave to {@code scans}. */
-  static List<BatchDescription> getBatches(Subplan scans) {
-    return requireNonNull(((Source.InputScan) scans.sources().get(0)).division()).batches();
-  }
-
-  /** Returns {@code rows} without the positions that have returned to its splits. */
-  static Subplan removePositions(Subplan rows, Operator newRoot) {
-    List<Source> scans =
-        rows.sources().stream().filter(Source.InputScan.class::isInstance).toList();
-    return assignBatches(
-        new Subplan(newRoot, scans, Map.of(), rows.estimate(), List.of()),
-        getBatches(rows).stream().map(batch -> new BatchDescription(batch.splits())).toList());
+    return scans.fixDivision(source -> ((Source.InputScan) source).withDivision(division));
   }
 
   /** Returns a subplan of only {@code columns}, whose scans fetch only what those need. */

@@ -120,6 +120,16 @@ class DeduplicationTest {
     assertThat(plan.stages().get(0).reproducibility()).isEqualTo(Reproducibility.SAME_ORDER);
   }
 
+  @Test
+  void batchesOfAnAggregateMaySkipTheirReduction() {
+    QueryPlan plan =
+        fixture.runAndCompare(
+            fixture.createRequest("SELECT revision, max(id) AS m FROM many_files GROUP BY ALL"), 3);
+    assertThat(plan.stages().get(0).sql()).contains("GROUP BY");
+    assertThat(plan.stages().get(0).hints().unreducedSql()).isNotNull().doesNotContain("GROUP BY");
+    assertThat(plan.stages().get(0).reproducibility()).isEqualTo(Reproducibility.SAME_ROWS);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -310,6 +310,17 @@ class HotKeyTest {
         .noneMatch(text -> text.matches("(?s).*TRY\\(((?!IS TRUE\\), true).)*sqrt.*"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"year(moment) = 1970", "id % 7 = 0"})
+  void keyOfAPreservedSideHasConditionThatCannotFail(String condition) {
+    String sql =
+        "SELECT id, n FROM (SELECT *, to_timestamp(id * 20000) AS moment FROM e) LEFT JOIN (FROM d WHERE k = 7) ON k = hot AND "
+            + condition;
+    assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
+        .extracting(StagePlan::sql)
+        .anyMatch(text -> text.contains("_left_match"));
+  }
+
   @Test
   void givesRangesNoSecondPlan() {
     assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())

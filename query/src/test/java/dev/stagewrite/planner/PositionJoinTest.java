@@ -61,12 +61,13 @@ class PositionJoinTest {
         SELECT range * 2 % 3401 AS k, nullif(60 + range % 30, 61) AS high, nullif(range % 30, 1) AS low
         FROM range(3300)""",
         2);
-    // Only the rows that a later one of their id outranks have a code that is no number.
+    // Only the rows that a later one of their id outranks have an invalid code and closed_us.
     fixture.addInput(
         "revised",
         """
         SELECT range AS n, (hash(range % 11500) >> 4)::BIGINT AS id, range % 100 AS weight,
-          range * 7919 % 8000 AS slot, if(range < 500, 0, 1 + range * 2 % 3000) AS k, if(range < 500, 'none', k::VARCHAR)[:4] AS code,
+          if(range < 500, 9223372036854775807, range % 100) AS closed_us,
+          if(range < 500, 0, 1 + range * 2 % 3000) AS k, if(range < 500, 'none', k::VARCHAR)[:4] AS code,
           md5(range::VARCHAR) || md5((-range - 1)::VARCHAR) || sha256(range::VARCHAR) AS payload
         FROM range(12000)""",
         4);
@@ -185,32 +186,30 @@ class PositionJoinTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          true  | id    | SELECT n, payload, label FROM latest JOIN u USING (k)
-          true  | id    | SELECT n, payload, maximum FROM latest l LEFT JOIN s ON l.k = s.k AND weight > maximum
-          true  | id    | SELECT n, payload FROM (FROM latest WHERE weight > 9) ANTI JOIN u USING (k)
-          true  | id    | SELECT code::BIGINT AS number, payload, label FROM latest JOIN u USING (k)
-          true  | id    | SELECT n, payload FROM latest LEFT JOIN u USING (k) WHERE code::BIGINT > coalesce(maximum, 0)
-          false | id    | SELECT n, payload, label FROM latest JOIN u ON code::BIGINT = u.k
-          false | id    | SELECT n, payload, label FROM latest l JOIN u ON l.k = u.k AND code::BIGINT > maximum
-          false | id    | SELECT n, payload, label FROM (FROM latest WHERE code::BIGINT > 9) JOIN u USING (k)
-          false | slot  | SELECT n, payload, label FROM latest JOIN u USING (k)
-          """)
-  void joinsOutrankedRowsOnlyIfTheyAreFewAndCannotFail(
-      boolean expectsDeferral, String key, String sql) {
+  @ValueSource(
+      strings = {
+        "SELECT n, payload, label FROM latest JOIN u USING (k)",
+        "SELECT n, payload FROM latest LEFT JOIN u USING (k) WHERE code::BIGINT > coalesce(maximum, 0)",
+        "SELECT n, payload, maximum FROM latest l LEFT JOIN s ON l.k = s.k AND weight > maximum",
+        "SELECT n, payload FROM (FROM latest WHERE weight > 9) ANTI JOIN u USING (k)",
+        "SELECT code::BIGINT AS number, payload, label FROM latest JOIN u USING (k)",
+        "SELECT n, payload, label FROM latest JOIN u ON code::BIGINT = u.k",
+        "SELECT n, payload, label FROM latest l JOIN u ON l.k = u.k AND code::BIGINT > maximum",
+        "SELECT n, payload, label FROM (FROM latest WHERE code::BIGINT > 9) JOIN u USING (k)",
+        "SELECT n, payload FROM latest JOIN u USING (k) WHERE make_timestamp(closed_us) > make_timestamp(maximum)"
+      })
+  void joinReceivesNoOutrankedRows(String sql) {
     QueryPlan plan =
         fixture.runAndCompare(
             createRequest(
-                "WITH latest AS (FROM revised QUALIFY row_number() OVER (PARTITION BY %s ORDER BY n DESC) = 1) %s"
-                    .formatted(key, sql)),
+                "WITH latest AS (FROM revised QUALIFY row_number() OVER (PARTITION BY id ORDER BY n DESC) = 1) "
+                    + sql),
             1);
-    assertThat(
-            plan.stages().stream()
-                .anyMatch(stage -> stage.listExchanges(ReadMode.BY_SPLIT).size() == 2))
-        .isEqualTo(expectsDeferral);
+    // No scan reads both the outranked positions and the matches: no outranked row has a match.
+    assertThat(plan.stages())
+        .map(stage -> stage.listExchanges(ReadMode.BY_SPLIT).size())
+        .filteredOn(exchangeCount -> exchangeCount > 0)
+        .containsOnly(1);
   }
 
   @ParameterizedTest

@@ -2,7 +2,6 @@ package dev.stagewrite.exchange.block;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +13,6 @@ public final class NumberedRows extends HeapRows {
   private final int splitIdIndex;
   private final int numberIndex;
   private final DecodedRows rows;
-  private int splitId;
-  private int ownRowCount;
   private int[] sortedRows = new int[0];
 
   /** Neither of the two columns of {@code rowType} may have a NULL. */
@@ -28,7 +25,7 @@ public final class NumberedRows extends HeapRows {
 
   /**
    * Replaces the rows, and returns their numbers less one. The result is empty if a number repeats
-   * or the rows exceed {@code limitBytes}. A scan needs {@link #alignRows} first.
+   * or the rows exceed {@code limitBytes}.
    *
    * @param splitRowCount the highest number that a row can have
    */
@@ -39,7 +36,6 @@ public final class NumberedRows extends HeapRows {
     if (!rows.loadFile(rowType, file, Math.min(limitBytes + unusedBytes, Integer.MAX_VALUE / 4))) {
       return Optional.empty();
     }
-    this.splitId = splitId;
     long[] splitIds = rows.getWords(splitIdIndex);
     long[] numbers = rows.getWords(numberIndex);
     long[] bits = new long[splitRowCount / Long.SIZE + 1];
@@ -58,42 +54,26 @@ public final class NumberedRows extends HeapRows {
         count++;
       }
     }
-    BitSet indexes = BitSet.valueOf(bits);
-    ownRowCount = count;
-    return indexes.cardinality() == count ? Optional.of(indexes) : Optional.empty();
-  }
-
-  /** Returns the heap that the loaded rows use, including their order. */
-  public long getSizeBytes() {
-    return rows.getSizeBytes() + (long) Integer.BYTES * rows.getRowCount();
-  }
-
-  /**
-   * Makes a scan return one row for each of {@code indexes}, which must contain the result of
-   * {@link #loadRows}. The row of any other index has only NULLs.
-   */
-  public void alignRows(BitSet indexes) {
-    long[] bits = indexes.toLongArray();
     int[] ranks = new int[bits.length + 1];
     for (int word = 0; word < bits.length; word++) {
       ranks[word + 1] = ranks[word] + Long.bitCount(bits[word]);
     }
-    sortedRows = new int[ranks[bits.length]];
-    Arrays.fill(sortedRows, -1);
-    long[] splitIds = rows.getWords(splitIdIndex);
-    long[] numbers = rows.getWords(numberIndex);
+    if (ranks[bits.length] != count) {
+      return Optional.empty();
+    }
+    sortedRows = new int[count];
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (splitIds[row] == splitId) {
         int index = (int) numbers[row] - 1;
         sortedRows[ranks[index >>> 6] + Long.bitCount(bits[index >>> 6] & ~(-1L << index))] = row;
       }
     }
+    return Optional.of(BitSet.valueOf(bits));
   }
 
   @Override
   ChunkFiller startScan(RowType unused, List<Integer> projection, @Nullable AllocationProbe probe) {
-    return rows.scanRows(
-        sortedRows, sortedRows.length, ownRowCount < sortedRows.length, projection);
+    return rows.scanRows(sortedRows, sortedRows.length, projection);
   }
 
   @Override

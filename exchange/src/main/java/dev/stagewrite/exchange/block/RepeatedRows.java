@@ -120,7 +120,7 @@ public final class RepeatedRows extends HeapRows {
       this.projection = projection;
       reader = new BlockReader(rowType, file, List.of(), null);
       rows = new DecodedRows(rowType, index -> index == saltIndex || projection.contains(index));
-      part = rows.scanRows(selectedRows, 0, /* hasNullRows= */ false, List.of());
+      part = rows.scanRows(selectedRows, 0, List.of());
     }
 
     @Override
@@ -133,7 +133,7 @@ public final class RepeatedRows extends HeapRows {
         }
         int selectedCount = selectPart();
         if (selectedCount > 0) {
-          part = rows.scanRows(selectedRows, selectedCount, /* hasNullRows= */ false, projection);
+          part = rows.scanRows(selectedRows, selectedCount, projection);
           count = part.fillChunk(vectors);
         }
       }

@@ -12,22 +12,24 @@ import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
 import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Operation;
 import dev.stagewrite.sql.syntax.SqlNode;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Decides whether a row's values can make an expression fail. An unlisted function can fail. */
 public final class ExpressionFailures {
   /** The functions that accept all values of their argument types. */
-  private static final Set<String> TOTAL_FUNCTIONS =
+  static final Set<String> TOTAL_FUNCTIONS =
       Set.of(
           ("|| concat concat_ws lower lcase upper ucase trim ltrim rtrim replace reverse length len strlen md5 hash "
                   + "contains prefix suffix starts_with ends_with ~~ !~~ ~~* !~~* if nullif least greatest "
-                  + "isnan isinf isfinite year quarter month day epoch_us struct_extract")
+                  + "isnan isinf isfinite year quarter month day struct_extract")
               .split(" ", -1));
 
   /** The functions that accept all values of their first argument, if the others are valid. */
-  private static final Set<String> FIRST_ARGUMENT_TOTAL_FUNCTIONS =
+  static final Set<String> FIRST_ARGUMENT_TOTAL_FUNCTIONS =
       Set.of(
-          "% make_timestamp left right substr substring split_part regexp_matches regexp_full_match regexp_extract regexp_replace"
+          "left right substr substring split_part regexp_matches regexp_full_match regexp_extract regexp_replace"
               .split(" ", -1));
 
   private ExpressionFailures() {}
@@ -40,10 +42,48 @@ public final class ExpressionFailures {
 
   /** Returns whether {@code expression} can fail for a row for which all its casts succeed. */
   public static boolean canFailOutsideCasts(SqlExpression expression) {
-    return expression.hasNode(SqlNode.class, node -> !(node instanceof Cast) && !isTotal(node));
+    return hasFailingNode(expression);
+  }
+
+  private static boolean hasFailingNode(SqlNode node) {
+    Optional<Cast> cast = findEquivalentCast(node);
+    return cast.isPresent()
+        ? hasFailingNode(cast.get())
+        : !(node instanceof Cast || isTotal(node))
+            || node.listChildren().stream().anyMatch(ExpressionFailures::hasFailingNode);
+  }
+
+  /**
+   * Returns the cast in {@code coalesce(make_timestamp(epoch_us(x)), x::TIMESTAMP)}, which {@code
+   * UtcRewriter} writes. Both functions can fail, but only for an {@code x} whose cast fails.
+   */
+  private static Optional<Cast> findEquivalentCast(SqlNode node) {
+    if (node instanceof Operation operation
+        && operation.type() == OperationType.OPERATOR_COALESCE
+        && operation.operands().size() == 2
+        && operation.operands().get(0) instanceof Call timestamp
+        && timestamp.isCall("make_timestamp")
+        && timestamp.listOperands().size() == 1
+        && timestamp.listOperands().get(0) instanceof Call micros
+        && micros.isCall("epoch_us")
+        && operation.operands().get(1) instanceof Cast cast
+        && !cast.isTry()
+        && micros.listOperands().equals(List.of(cast.operand()))) {
+      return Optional.of(cast);
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isNonzeroLiteral(SqlExpression expression) {
+    return expression instanceof Cast cast
+        ? isNonzeroLiteral(cast.operand())
+        : expression instanceof Literal literal && literal.text().matches("-?[1-9][0-9.]*");
   }
 
   private static boolean isTotal(SqlNode node) {
+    if (node instanceof Call call && call.isCall("%")) {
+      return call.listOperands().stream().skip(1).allMatch(ExpressionFailures::isNonzeroLiteral);
+    }
     if (node instanceof Call call) {
       return TOTAL_FUNCTIONS.contains(call.getName())
           || (FIRST_ARGUMENT_TOTAL_FUNCTIONS.contains(call.getName())
