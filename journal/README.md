@@ -65,7 +65,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [aligned-batches](aligned-batches.md) | The batches of a join hold whole partitions of both sides. |
 | [key-periods](key-periods.md) | Dense keys are exchanged by range. |
 | [position-join](position-join.md) | A join of wide rows exchanges their positions. |
-| [busy-stages](busy-stages.md) | A join beside its deduplication, a bound from the build side and shorter runs of blocks took a fifth off the stages before the large job's write. |
+| [busy-stages](busy-stages.md) | The large job gets a bound from the build side and shorter runs of blocks. A deferred deduplication was removed. |
 
 ## Inputs and outputs
 
@@ -178,7 +178,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [user-rights-and-job-scopes](user-rights-and-job-scopes.md) | A job's scope carries its user's rights and its vended credentials. |
 | [where-the-time-goes](where-the-time-goes.md) | 308 GB on 128 workers takes 4.0 times its limit. The scans are busy, and the write and the merges wait for the store. |
 | [terabyte-run](terabyte-run.md) | The large deduplication and join on one-core machines. |
-| [cost-of-later-fixes](cost-of-later-fixes.md) | The fixes of 0.5.0 changed neither the nightly suite nor the store's rates by more than the noise. |
+| [cost-of-later-fixes](cost-of-later-fixes.md) | The fixes of 0.5.0 changed neither the nightly suite nor the store's rates by more than the noise. [Later runs](busy-stages.md#the-nightly-suite-on-an-idle-machine) found one query 12% slower. |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of 0.3.0 cost in speed, timed together. |
 
 ## Checks and reviews

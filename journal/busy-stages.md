@@ -62,7 +62,7 @@ against 9.68 and 9.80. But `temperature_alerts`, which has no exchange and runs 
 
 ## The nightly suite on an idle machine
 
-Release 0.4.0 (883dc210) and 8491fc83 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores. This compares all changes between them, not only those above.
+Release 0.4.0 (883dc210) and 8491fc83 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores. This compares all changes between them, not only those above. 8491fc83 still had the deferred deduplication.
 
 `bin/benchmark suite --scale 0.2 --stores 1 --cores 24 --engines stagewrite --queries nightly --runs 3`
 
@@ -87,6 +87,9 @@ Each figure is the median of one invocation's three timed runs, and every result
 
 The mean is unchanged. **`temperature_alerts` is slower in all three pairs, by 11 to 13%,** and is the only such query. Its CPU time was 9.9, 9.8 and 9.6 s, and is 11.1, 10.2 and 9.6 s.
 Only `quality_summary` is faster in all three.
+
+The likely cause is the [guard of JSON numbers](bugs/json-lookup-rounds-number.md), which tests each result of `->>`. That query alone, with `--warm-ups 4 --runs 7`, took 0.59, 0.70 and 0.64 s
+(8.8, 9.3 and 9.1 CPU s) just before the guard's commit f116ff42, and 0.76, 0.78 and 0.66 s (10.1, 10.1 and 9.5 CPU s) with it. The guard is slower in each pair, but the ranges of the wall times overlap.
 
 ## What failed
 

@@ -217,6 +217,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [full-node-loses-short-log](full-node-loses-short-log.md) | A full node that missed 10 MB of log was sent a snapshot of 57 MB |
 | [full-node-needs-snapshot](full-node-needs-snapshot.md) | A full node that missed tens of thousands of deletes needed a snapshot |
 | [full-store-purges-needed-log](full-store-purges-needed-log.md) | A full store purged log entries that a stopped node needed |
+| [functions-listed-as-total-can-fail](functions-listed-as-total-can-fail.md) | Functions that were listed as total could fail |
 | [gc-leaves-temporary-files](gc-leaves-temporary-files.md) | gc left the temporary file of a killed local pointer update |
 | [glob-and-copy-rules](glob-and-copy-rules.md) | Four rules of prefixes did not hold for globs or uppercase names |
 | [guard-in-lists-quadratic](guard-in-lists-quadratic.md) | Planning took quadratic time in the number of IN lists |
