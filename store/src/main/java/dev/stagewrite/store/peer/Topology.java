@@ -18,6 +18,8 @@ import java.util.zip.CRC32C;
  * @param nodeIndex the index of this node in {@code peers}
  */
 public record Topology(List<HostAndPort> peers, int nodeIndex) {
+  private static final int NODES_PER_POLL_DELAY = 8;
+
   /** A store of one node, which opens no peer port. */
   public static final Topology SINGLE_NODE = new Topology(List.of(), 0);
 
@@ -89,5 +91,13 @@ public record Topology(List<HostAndPort> peers, int nodeIndex) {
         .filter(group -> getMembers(group).contains(nodeIndex))
         .boxed()
         .toList();
+  }
+
+  /**
+   * Returns the factor of the delay between messages that every node sends to one node, which keeps
+   * their total rate independent of the node count.
+   */
+  public int getPollDelayFactor() {
+    return 1 + (getNodeCount() - 1) / NODES_PER_POLL_DELAY;
   }
 }

@@ -41,9 +41,6 @@ final class GroupClient {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
   private static final long PROBE_RETRY_MILLIS = 50;
 
-  /** Limits a node's idle probes, which would otherwise grow with the number of groups. */
-  private static final int GROUPS_PER_PROBE_INTERVAL = 8;
-
   private record Write(List<Mutation> mutations, boolean usesReserve) {
     boolean storesNothing() {
       return mutations.stream().allMatch(mutation -> mutation.entry() == null);
@@ -78,8 +75,7 @@ final class GroupClient {
     this.context = context;
     this.localGroup = localGroup;
     nodeIndex = topology.nodeIndex();
-    intervalsPerIdleProbe =
-        localGroup == null ? 1 + (topology.getNodeCount() - 1) / GROUPS_PER_PROBE_INTERVAL : 1;
+    intervalsPerIdleProbe = topology.getPollDelayFactor();
     probeIntervalIndex = groupIndex;
     this.groupIndex = groupIndex;
     TimeSource time = TimeSource.of(context.owner());
@@ -138,13 +134,17 @@ final class GroupClient {
                                 timer -> startProbing())));
   }
 
+  /** Only members search for a leader in the background; all other nodes would overload them. */
   private Future<?> sendProbe() {
-    if (session.needsUpdate()) {
-      return writes.submitRequest(EMPTY_WRITE);
+    if (localGroup != null) {
+      return session.needsUpdate() ? writes.submitRequest(EMPTY_WRITE) : sendRead(List.of(), null);
     }
-    return leader.hasOutage() || ++probeIntervalIndex % intervalsPerIdleProbe == 0
-        ? sendRead(List.of(), null)
-        : Future.succeededFuture();
+    if (session.needsUpdate()) {
+      return leader.pollLeader().compose(unused -> writes.submitRequest(EMPTY_WRITE));
+    }
+    return leader.hasOutage() || probeIntervalIndex % intervalsPerIdleProbe == 0
+        ? leader.pollLeader().onSuccess(unused -> probeIntervalIndex++)
+        : Future.succeededFuture(probeIntervalIndex++);
   }
 
   boolean isAvailable() {

@@ -29,7 +29,7 @@ final class LeaderCaller {
   private static final long PROBE_DELAY_MILLIS = 250;
   private static final long INITIAL_BACKOFF_MILLIS = 20;
 
-  /** Bounds what the search adds to an election. */
+  /** Bounds what the search adds to an election. A non-member multiplies it in a large store. */
   private static final long MAXIMUM_PROBE_BACKOFF_MILLIS = 120;
 
   private static final long MAXIMUM_REQUEST_BACKOFF_MILLIS = 500;
@@ -50,6 +50,9 @@ final class LeaderCaller {
   private static final long RELAY_DURATION_MILLIS = 2000;
 
   private static final long DIRECT_RETRY_MILLIS = 100;
+  private static final long OUTAGE_CHECK_INTERVAL_MILLIS = 50;
+
+  private static final String NO_LEADER_PROBLEM = "has no reachable leader with a majority";
 
   /** Sends one message to a member, which may be this node. */
   interface MemberCaller {
@@ -65,6 +68,8 @@ final class LeaderCaller {
   private final int nodeIndex;
   private final List<Integer> members;
   private final MemberCaller caller;
+  private final LeaderPoller poller;
+  private final long maximumProbeBackoffMillis;
   private volatile boolean outage;
   private Route lastRoute;
   private long relayEndMillis;
@@ -82,6 +87,15 @@ final class LeaderCaller {
     nodeIndex = topology.nodeIndex();
     members = topology.getMembers(groupIndex);
     lastRoute = new Route(members.get(0), false);
+    poller =
+        new LeaderPoller(
+            time, random, topology, groupIndex, member -> probeRoute(new Route(member, true)));
+    maximumProbeBackoffMillis =
+        MAXIMUM_PROBE_BACKOFF_MILLIS * (isMember() ? 1 : topology.getPollDelayFactor());
+  }
+
+  private boolean isMember() {
+    return members.contains(nodeIndex);
   }
 
   <T> Future<T> callLeader(
@@ -98,8 +112,27 @@ final class LeaderCaller {
       Runnable attemptListener) {
     return new Call(operation, Codec.encodeBuffer(request), options, attemptListener)
         .startCall()
-        .andThen(response -> outage = response.failed() && !Failures.isDiskFull(response.cause()))
+        .andThen(
+            response -> {
+              outage = response.failed() && !Failures.isDiskFull(response.cause());
+              if (!outage) {
+                poller.clearFailures();
+              }
+            })
         .map(response -> Codec.decodeBuffer(response, responseType));
+  }
+
+  /** Updates {@link #hasOutage} with at most one message. */
+  Future<Void> pollLeader() {
+    return poller
+        .pollLeader()
+        .andThen(
+            result -> outage = result.failed() && (outage || poller.hasFailedFor(TIMEOUT_MILLIS)));
+  }
+
+  private Future<Buffer> probeRoute(Route route) {
+    Buffer probe = Codec.encodeBuffer(new ReadRequest(nodeIndex, null, List.of(), null));
+    return callRoute(route, PeerOperation.READ_KEYS, probe, Set.of());
   }
 
   /** Returns whether the last call found no leader. May be called on any thread. */
@@ -157,14 +190,31 @@ final class LeaderCaller {
     }
 
     Future<Buffer> startCall() {
-      if (lastRoute.isRelayed() && startMillis >= relayEndMillis) {
-        relayAtMillis = startMillis + DIRECT_RETRY_MILLIS;
+      waitForLeader();
+      return result.future().andThen(unused -> time.cancelTimer(timerId));
+    }
+
+    /** During an outage only members search, because all other nodes would overload them. */
+    private void waitForLeader() {
+      if (!outage || isMember()) {
+        startRequest();
+      } else if (time.getMillis() >= deadlineMillis) {
+        failures.putAll(poller.getFailures());
+        failCall(NO_LEADER_PROBLEM);
+      } else {
+        timerId = time.setTimer(OUTAGE_CHECK_INTERVAL_MILLIS, this::waitForLeader);
+        pollLeader().onSuccess(unused -> deadlineMillis = time.getMillis() + TIMEOUT_MILLIS);
+      }
+    }
+
+    private void startRequest() {
+      if (lastRoute.isRelayed() && time.getMillis() >= relayEndMillis) {
+        relayAtMillis = time.getMillis() + DIRECT_RETRY_MILLIS;
         sendProbes();
       } else {
         timerId = time.setTimer(PROBE_DELAY_MILLIS, this::sendProbes);
         sendRequest(lastRoute);
       }
-      return result.future().andThen(unused -> time.cancelTimer(timerId));
     }
 
     private void sendRequest(Route route) {
@@ -196,7 +246,7 @@ final class LeaderCaller {
     private void sendProbes() {
       long nowMillis = time.getMillis();
       if (nowMillis >= deadlineMillis) {
-        failCall("has no reachable leader with a majority");
+        failCall(NO_LEADER_PROBLEM);
         return;
       }
       if (nowMillis - startMillis >= COMMIT_TIMEOUT_MILLIS) {
@@ -211,8 +261,7 @@ final class LeaderCaller {
       } else {
         timerId =
             time.setTimer(
-                computeBackoffMillis(++searchCount, MAXIMUM_PROBE_BACKOFF_MILLIS),
-                this::sendProbes);
+                computeBackoffMillis(++searchCount, maximumProbeBackoffMillis), this::sendProbes);
         members.forEach(member -> sendProbe(new Route(member, false)));
       }
     }
@@ -221,8 +270,7 @@ final class LeaderCaller {
       if (result.future().isComplete() || !probeRoutes.add(route)) {
         return;
       }
-      Buffer probe = Codec.encodeBuffer(new ReadRequest(nodeIndex, null, List.of(), null));
-      callRoute(route, PeerOperation.READ_KEYS, probe, Set.of())
+      probeRoute(route)
           .andThen(unused -> probeRoutes.remove(route))
           .onSuccess(unused -> handleLeader(route))
           .onFailure(failure -> handleProbeFailure(route, Failures.convertFailure(failure)));

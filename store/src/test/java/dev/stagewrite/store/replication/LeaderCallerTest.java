@@ -27,20 +27,20 @@ class LeaderCallerTest {
   private final SimulatedTime time = new SimulatedTime();
   private final Random random = new Random(1);
   private final List<Integer> writeReceivers = new ArrayList<>();
-  private final LeaderCaller caller =
-      new LeaderCaller(
-          time,
-          random,
-          new Topology(
-              IntStream.range(0, 4).mapToObj(node -> HostAndPort.create("node" + node, 1)).toList(),
-              3),
-          0,
-          this::callMember);
+  private LeaderCaller caller = createCaller(4, 3);
   private int leader;
   private int unreachableMember = NONE;
   private long commitMillis = 5;
   private int maximumTransitMillis = 1;
   private int probeCount;
+
+  private LeaderCaller createCaller(int nodeCount, int nodeIndex) {
+    List<HostAndPort> peers =
+        IntStream.range(0, nodeCount)
+            .mapToObj(node -> HostAndPort.create("host" + node, 1))
+            .toList();
+    return new LeaderCaller(time, random, new Topology(peers, nodeIndex), 0, this::callMember);
+  }
 
   private Future<Buffer> callMember(
       int member, PeerOperation operation, Buffer content, Set<CallOption> options) {
@@ -113,7 +113,58 @@ class LeaderCallerTest {
     assertThat(time.getMillis()).isBetween(6000L, 6200L);
     assertThat(runWrite().failed()).isTrue();
     assertThat(time.getMillis()).isLessThan(8000);
-    assertThat(writeReceivers).containsExactly(0, 0);
+    assertThat(writeReceivers).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 64, 250, 1000})
+  void allNonMembersTogetherSendFewMessagesDuringOutage(int nodeCount) {
+    caller = createCaller(nodeCount, 3);
+    leader = NONE;
+    runWrite();
+    probeCount = 0;
+    writeReceivers.clear();
+    long startMillis = time.getMillis();
+    while (time.getMillis() < startMillis + 100_000) {
+      assertThat(runWrite().cause()).hasMessageContaining("node 0: not the leader");
+    }
+    assertThat(writeReceivers).isEmpty();
+    int probesPerSecond = probeCount * (nodeCount - 3) / 100;
+    assertThat(probesPerSecond).isLessThan(160);
+
+    leader = 1;
+    long recoveryMillis = time.getMillis();
+    while (runWrite().failed()) {
+      assertThat(time.getMillis() - recoveryMillis).isLessThan(13L * nodeCount + 1500);
+    }
+    assertThat(caller.hasOutage()).isFalse();
+  }
+
+  @Test
+  void memberSearchesDuringOutage() {
+    caller = createCaller(250, 2);
+    leader = NONE;
+    runWrite();
+    long electionMillis = time.getMillis() + 700;
+    time.setTimer(700, () -> leader = 1);
+    assertThat(runWrite().succeeded()).isTrue();
+    assertThat(time.getMillis()).isLessThan(electionMillis + 150);
+  }
+
+  @Test
+  void pollsReportAnOutageOnlyAfterTheTimeoutOfCalls() {
+    leader = NONE;
+    while (!caller.hasOutage()) {
+      time.runUntil(caller.pollLeader().transform(unused -> time.delayValue(50, "retry")));
+    }
+    assertThat(time.getMillis()).isBetween(6000L, 6200L);
+
+    unreachableMember = 0;
+    leader = 2;
+    while (caller.hasOutage()) {
+      time.runUntil(caller.pollLeader().transform(unused -> time.delayValue(50, "retry")));
+    }
+    assertThat(time.getMillis()).isLessThan(8600);
   }
 
   @Test
