@@ -176,8 +176,8 @@ Each entry records one design decision or check, with its options, measurements 
 | [store-overload](store-overload.md) | Nodes bound connections and requests, and clients pace themselves. At 100 times the saturating load, no request failed; before, over 2,000 did. |
 | [slow-store-nodes](slow-store-nodes.md) | Uploads avoid a store node that is repairing. |
 | [user-rights-and-job-scopes](user-rights-and-job-scopes.md) | A job's scope carries its user's rights and its vended credentials. |
-| [where-the-time-goes](where-the-time-goes.md) | 308 GB on 128 workers takes 4.0 times its limit. The scans are busy, and the write and the merges wait for the store. |
-| [terabyte-run](terabyte-run.md) | The large deduplication and join on one-core machines. |
+| [where-the-time-goes](where-the-time-goes.md) | 308 GB on 128 workers took 4.0 times its limit, and then 3.5. The last scan is busy, and the write waits for the store. |
+| [terabyte-run](terabyte-run.md) | 1 TB on 600 one-core workers takes 287 s, and stalled with failures. |
 | [cost-of-later-fixes](cost-of-later-fixes.md) | The fixes of 0.5.0 changed neither the nightly suite nor the store's rates by more than the noise. [Later runs](busy-stages.md#the-nightly-suite-on-an-idle-machine) found one query 12% slower. |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of 0.3.0 cost in speed, timed together. |
 

@@ -42,7 +42,7 @@ Both had the oracle's row count and hash sum. They took 234 s (7.2 MB/s for each
 The last 35 s of the first run were a tail on an idle cluster. One store node accepted half as many bytes a second as the others, and the batches whose files it held became stragglers.
 Their speculative attempts made it worse: a file's store group followed from its batch index, so every repetition went to the same slow node. Repetitions now take any group.
 
-## 600 workers: the job did not finish
+## 600 workers before the load limits: the job did not finish
 
 Commit `9254e521` had 1.06 TB of input in 5,850 files, and 290 store nodes of one core. At most 500 machines were available, so the 600 workers shared 200 machines of three cores;
 each was pinned to a core and limited to 3.9 GB. The hosts were contended: in 30 minutes, the median store node lost 168 s of CPU time to other tenants, and the worst 640 s.
@@ -72,3 +72,46 @@ Smaller findings: a failed probe of conditional writes left an object in the inp
 The two rehearsals could not show the first finding, because 64 workers cannot open 20,000 connections. One machine can: it needs a store node with a low limit on open files, a throttled replica and many clients.
 
 By the rate of the 64 workers, 40 TB would take 4,800 worker cores about 20 minutes (extrapolated). This run shows that the bundled store on one-core nodes does not support that extrapolation.
+
+## 600 workers, with the store's load limits
+
+Commit `0763ae99` had 1.06 TB in 5,850 files, and 250 store nodes of one core. The 600 workers again shared 200 machines of three cores, each pinned to one core and limited to 3.8 GB.
+Both runs had 4% replays, four zombies, listings that were 2 s stale and 100 ms slow, ten readers that polled ten times a second, and `gc` every 20 s. Each ran once. The machines took 518 core-hours, two thirds of that before the input was loaded.
+
+The store did not start at first, because [its nodes overloaded each other with probes](bugs/leader-search-overloads-group.md). The store nodes therefore ran a first version of that fix.
+One of them then took several minutes to start, and stayed too slow to serve its group. It was stopped, and was down in both runs. The plan still had the [deferred deduplication](busy-stages.md) that was removed later.
+
+### Without injected failures: 287 s
+
+**The table had the oracle's 7,989,898,020 rows and hash sum,** 73694520100930638597981002295, in 2,400 files and 257 GB. The processes were new. Planning took 23 s, and the commit 119 ms.
+Each of 18,360 table loads returned the old or the new row count, in 28 ms at the median, 426 ms at the 99th percentile and 2.4 s at most.
+
+**The limit is about 42 s, so the job takes 6.8 times that** (calculated). The store must send the input once and two further copies of the output, 1,580 GB, and the best rate of a one-core node was about 150 MB/s.
+The workers' least CPU time, scaled from [308 GB](where-the-time-goes.md), is 33 s. They used 93,700 CPU s, which is 1.5 times as much for each byte as at 308 GB. Other tenants took 11% of their time, and 14% of the store's.
+
+A row has the load of all machines while its stage ran, so rows that overlap share it. A machine counts as done when it has no attempt of any stage, which hides the tails of overlapping stages.
+
+| Stage | Start, s | Machines done: 50%, 90%, last (s) | Worker CPU: busy, stolen, idle (%) | Machine MB/s: out, in | Store: CPU, disk (%) | Store MB/s out: mean, highest | Attempts' time: fetch, queue, compute, upload (%) |
+|---|---|---|---|---|---|---|---|
+| Scan the keys, the shipments and their bound | 0 | 24.2, 24.4, 24.8 | 67, 9, 24 | 0, 50 | 46, 8 | 41, 56 | 55, 8, 26, 11 |
+| Scan the narrow columns | 14 | 59.4, 59.8, 60.1 | 57, 11, 32 | 19, 45 | 38, 4 | 22, 48 | 53, 5, 28, 14 |
+| Rank the keys | 36 | 70.5, 70.8, 71.1 | 54, 12, 34 | 33, 35 | 27, 0 | 3, 22 | 73, 3, 21, 3 |
+| Join | 81 | 37.1, 38.9, 43.9 | 74, 12, 14 | 35, 37 | 27, 0 | 2, 22 | 42, 15, 39, 3 |
+| Merge the ranks | 108 | 8.4, 8.7, 9.0 | 88, 10, 2 | 18, 14 | 28, 1 | 1, 5 | 22, 47, 14, 16 |
+| Scan the matched rows | 126 | 70.4, 72.4, 76.9 | 81, 13, 6 | 26, 94 | 47, 4 | 60, 87 | 26, 24, 44, 6 |
+| Write the partitions | 204 | 45.7, 51.9, 60.2 | 40, 12, 48 | 57, 30 | 61, 6 | 44, 82 | 14, 34, 16, 36 |
+
+No worker waited for its disk. The slowest batches of the narrow scan and of the ranking took 38 to 46 s, where the mean attempt took 3.5 and 16 s. Near the end of the ranking, the group of another very slow store node had no reachable leader for some seconds.
+The ranking spent 73% of its time fetching: each batch reads about 200 KB from each of 600 workers. The write waited for the store, whose one-core nodes had little idle time left after the stolen share.
+
+### With failures: the job did not finish
+
+The same processes ran it again while a quarter of the workers were lost within three minutes, half of them with notice, and each came back after 15 s. The active coordinator and a second store node were killed, and a third had a link of 10 MB/s.
+The standby took over, and the scans finished. After about two minutes, three adjacent groups of the store became unavailable, and the ranking and the join, of which every batch needs objects of those groups, almost stopped.
+The machines were returned four minutes later. **There is no checksum with failures at this size.** Each answered table load had the old row count.
+
+| Cause | State |
+|---|---|
+| [All nodes searched for those groups' leaders](bugs/leader-search-overloads-group.md), which kept them down | Fixed, but not run at this size |
+| Every consumer reads a short range of every object that a lost worker has in the store. Such reads were most of the 257,000 failed requests in the logs | Open: `exchange_request_flood` in the [known issues](../docs/known-issues.md) |
+| Every worker writes the same marker for each worker that it cannot reach, 13,000 times in all | Open; its share of the load was not measured |

@@ -53,3 +53,53 @@ On one machine, the network costs almost nothing, and processes borrow each othe
 | Is a dashboard's slow table load spent in the store, or in the network's queues? Do three one-core workers on a machine work, as the run of 1 TB needs? | 24 workers and 10 store nodes of one core, on 42 GB: the ratios of that run |
 | Do the changes to uploads, merges and scans meet their targets, beside 883dc210 on the same machines? | Those of the table above |
 | Does [1 TB on 600 workers](terabyte-run.md) finish, with the oracle's checksum? | 600 workers, and enough store nodes for three copies |
+
+## The two small clusters
+
+With 16 workers and 9 store nodes, 6ca759f1 took 75.5 s and 883dc210 took 77.9 s (one warm run each), so the store's load limits cost nothing visible. The tunnels took a tenth of the workers' CPU time, and zstd a fifth of their engines'.
+On other machines of that size, a build with [load balancing](store-load-balancing.md) took 70.0 s twice, and 68.6 s with one store node's link capped at 10 MB/s.
+
+A dashboard's table load needs four round trips, of which two meet busy store nodes. During the job, on nodes of two cores:
+
+| Measure | Median, ms | 99th percentile, ms |
+|---|---|---|
+| A TCP handshake with a store node, which runs no code of the store | 3 | 37 |
+| A request that the node refuses at once | 4 | 86 |
+| A table load | 17 | 220 |
+| The last two with `TCP_NOTSENT_LOWAT` of 128 KiB and one write for each pass of the event loop | 4; 18 | 73; 244 |
+
+**A wrong guess: that large writes hold the event loop.** Limiting them changed nothing, and was not committed. On one-core nodes, an event loop ran for 2.4 s of 57 s and waited 30 s for the CPU.
+One handshake alone nearly takes the target of 50 ms. A cached pointer would meet it, but a load could then miss a commit that has returned.
+
+## After the changes
+
+The machines were those of the first table in number and size. Each line ran once, in this order. The new build is 8491fc83 with the change of 8741025f, so it still had the [deferred deduplication](busy-stages.md);
+its removal was not timed on these machines. The checksum was read after the two runs in bold, and was the oracle's.
+
+| Run | 883dc210, s | New, s |
+|---|---|---|
+| Default options, new processes | 161 | 123 |
+| Default options | 127 | **112** |
+| Merged exchanges (`stagewrite.merge-threshold-bytes` of 20 GB), while 32 workers, a store node and the active coordinator are lost | | **154** |
+
+The last run takes 1.38 times the direct time, with its failures. It is not comparable with the 296 s above, which forced its merges through much larger batches. Merges without failures, and a slow store node, were not run at this size.
+
+**112 s is 3.5 times the limit of 32 s.** The workers used 17,600 CPU s in place of 20,300, and the store sent 601 GB in place of 642. Planning took 2.4 s, and the commit 76 ms.
+A table load took 21 to 30 ms at the median and 156 to 198 ms at the 99th percentile, against 298 to 350 ms; one handshake took 48 ms there.
+
+| Stage | Start, s | Workers done: 50%, 90%, last (s) | Worker CPU: busy, stolen, idle (%) | Worker MB/s: out, in | Store: CPU, disk (%) | Store MB/s out: mean, highest | Attempts' time: fetch, queue, compute, upload (%) |
+|---|---|---|---|---|---|---|---|
+| Scan the keys, the shipments and their bound | 0 | 8.9, 9.1, 9.5 | 84, 10, 6 | 0, 64 | 44, 17 | 118, 195 | 34, 20, 39, 7 |
+| Scan the narrow columns | 5 | 14.1, 14.3, 14.7 | 84, 14, 1 | 32, 73 | 33, 8 | 77, 134 | 25, 18, 51, 6 |
+| Rank the keys | 10 | 17.4, 17.6, 17.9 | 84, 15, 1 | 51, 61 | 21, 3 | 20, 37 | 28, 18, 50, 4 |
+| Join | 20 | 10.2, 11.1, 12.4 | 80, 12, 8 | 40, 40 | 16, 1 | 3, 5 | 29, 23, 46, 2 |
+| Scan the matched rows | 33 | 34.7, 36.3, 38.5 | 82, 12, 6 | 10, 71 | 35, 7 | 117, 155 | 22, 27, 46, 5 |
+| Write the partitions | 72 | 23.7, **27.3, 37.8** | **46, 13, 41** | 48, 25 | 55, 12 | 84, 132 | 13, 24, 20, 42 |
+
+### What stands in the way
+
+- **The first four stages fell from 51 to 33 s, and the last two did not gain:** they took 71 s before, and 76 s now.
+- **The last scan is busy for 38 s,** and takes 7,600 CPU s, of which the tunnels take 840. It fetches and decompresses every payload to keep a quarter of them. With the work before it, the workers need 56 s of CPU time for each core before the write begins.
+- **The write still has a tail of 10 s** (6 s in this run of 883dc210, and 12 s in the first). The store nodes received 2.4 to 4.1 GB each. The nine that received most in the last 9 s had lost 26% to 59% of their CPU time to other tenants, against a mean of 17% over the job.
+  An upload moves only if another replica would be several times as fast, and a node at half speed does not meet that. The local experiments had equal nodes and one at a fraction of their speed, so they did not show this.
+- A file's upload starts when the file is complete, so the store is idle for the write's first seconds.

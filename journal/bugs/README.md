@@ -216,6 +216,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [fractional-limit](fractional-limit.md) | A local query truncated LIMIT 10.6 |
 | [full-node-loses-short-log](full-node-loses-short-log.md) | A full node that missed 10 MB of log was sent a snapshot of 57 MB |
 | [full-node-needs-snapshot](full-node-needs-snapshot.md) | A full node that missed tens of thousands of deletes needed a snapshot |
+| [full-node-stops-merged-job](full-node-stops-merged-job.md) | One nearly full store node stopped a merged job |
 | [full-store-purges-needed-log](full-store-purges-needed-log.md) | A full store purged log entries that a stopped node needed |
 | [functions-listed-as-total-can-fail](functions-listed-as-total-can-fail.md) | Functions that were listed as total could fail |
 | [gc-leaves-temporary-files](gc-leaves-temporary-files.md) | gc left the temporary file of a killed local pointer update |
@@ -277,6 +278,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [late-renewal-ends-statement](late-renewal-ends-statement.md) | A late renewal of the lease ended running statements, and made tests fail |
 | [launcher-misses-edit-during-build](launcher-misses-edit-during-build.md) | The launcher did not rebuild a source that changed during a build |
 | [launcher-uses-partial-library](launcher-uses-partial-library.md) | A command started with a library that another was deleting |
+| [leader-search-overloads-group](leader-search-overloads-group.md) | The search for a leader kept its group down |
 | [least-of-intervals](least-of-intervals.md) | least() billed 30 hours as 48 |
 | [local-correlated-limit-takes-any-row](local-correlated-limit-takes-any-row.md) | A local correlated LIMIT took any row of an input |
 | [local-order-under-in-subquery](local-order-under-in-subquery.md) | A local query lost a sort below IN (subquery) |

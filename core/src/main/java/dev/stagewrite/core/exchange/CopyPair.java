@@ -87,8 +87,8 @@ record CopyPair(Location recorded, Location spare, Location cached) {
   }
 
   /**
-   * Stores the object, and returns the location for its record. One copy whose node is slow gets
-   * another name; after a second, the object is replicated.
+   * Stores the object, and returns the location for its record. One copy whose node is slow or full
+   * gets another name; after a second, the object is replicated.
    */
   Location uploadCopies(ObjectStore store, Parallelism parallelism, Payload payload) {
     Predicate<Location> uploadCopy =

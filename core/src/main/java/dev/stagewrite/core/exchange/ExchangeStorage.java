@@ -154,8 +154,13 @@ public final class ExchangeStorage {
         return location;
       }
     }
-    Location location =
-        createKey.apply(isReplicated ? "" : ObjectStore.SINGLE_COPY_SUFFIX, payload.getSizeBytes());
+    if (!isReplicated) {
+      Location single = createKey.apply(ObjectStore.SINGLE_COPY_SUFFIX, payload.getSizeBytes());
+      if (store.putObject(single, payload.withAbandonment(), WriteCondition.NONE).isPresent()) {
+        return single;
+      }
+    }
+    Location location = createKey.apply("", payload.getSizeBytes());
     store.putObject(location, payload, WriteCondition.NONE);
     return location;
   }

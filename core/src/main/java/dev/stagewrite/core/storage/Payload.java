@@ -28,7 +28,7 @@ public final class Payload {
     BYPASS_CACHE,
     /** The write is a step towards deleting data, so it may use the reserve of a full store. */
     USE_RESERVE,
-    ABANDON_IF_SLOW
+    ALLOW_ABANDONMENT
   }
 
   private Payload(List<ByteBuffer> buffers) {
@@ -87,14 +87,14 @@ public final class Payload {
 
   /**
    * Returns the same content for a write that the caller can repeat under another name. If its node
-   * is much slower than the others, {@link ObjectStore#putObject} returns empty and stores nothing.
+   * is full or much slower than the others, {@link ObjectStore#putObject} returns empty.
    */
   public Payload withAbandonment() {
-    return new Payload(this, Hint.ABANDON_IF_SLOW);
+    return new Payload(this, Hint.ALLOW_ABANDONMENT);
   }
 
   boolean allowsAbandonment() {
-    return hints.contains(Hint.ABANDON_IF_SLOW);
+    return hints.contains(Hint.ALLOW_ABANDONMENT);
   }
 
   public boolean bypassesCache() {

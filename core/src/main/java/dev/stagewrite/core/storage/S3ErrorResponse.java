@@ -18,7 +18,7 @@ record S3ErrorResponse(S3Call call, int status, S3Xml.ErrorDocument error, boole
 
   /** Returns whether the error is a result of the call, such as a missing key. */
   boolean isExpected() {
-    return call.expectedStatuses.contains(status)
+    return (call.expectedStatuses.contains(status) || (status == 507 && call.allowsAbandonment()))
         && !isSkewed
         && !isFromProxy()
         && !error.code().equals("NoSuchBucket");

@@ -11,6 +11,7 @@ import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.storage.WriteCondition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,29 @@ class CopyPairTest {
     return CopyPair.selectPair(store, cached, PAYLOAD.getSizeBytes())
         .orElseThrow()
         .uploadCopies(store, Parallelism.SEQUENTIAL, PAYLOAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+", "-+"})
+  void ordinarySingleCopyIsReplicatedIfItsUploadIsAbandoned(String outcomes) {
+    uploadOutcomes = outcomes;
+    WorkerAddress address = new WorkerAddress(false, "127.0.0.1", 1, "0");
+    ExchangeStorage storage =
+        ExchangeStorage.fromVariables(
+            new ExchangeSettings(ExchangeMode.SINGLE_COPY, "unused", address),
+            Map.of("STAGEWRITE_TOKEN", "token"));
+
+    Location location =
+        storage.writeObject(
+            store,
+            new ExchangeDirectory.Owner(new Location("s3://warehouse/t"), "job", 1, 7),
+            (suffix, sizeBytes) -> new Location(ATTEMPT_URI + uploadCount + suffix),
+            Payload.of(new byte[1 << 20]),
+            /* isReproducible= */ true,
+            /* producerCount= */ 1);
+
+    assertThat(storedLocations).containsExactly(location);
+    assertThat(ExchangeStorage.hasSingleCopy(location)).isEqualTo(outcomes.equals("+"));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.stagewrite.core.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
@@ -33,6 +34,7 @@ class LoadedNodeTest {
   private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
 
   private volatile int slowNodeIndex = -1;
+  private volatile int transferStatus = 200;
 
   @AfterEach
   void stopNodes() {
@@ -80,7 +82,7 @@ class LoadedNodeTest {
       testEnd.join();
     }
     exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-    exchange.sendResponseHeaders(200, content.length);
+    exchange.sendResponseHeaders(transferStatus, content.length);
     exchange.getResponseBody().write(content);
   }
 
@@ -154,6 +156,19 @@ class LoadedNodeTest {
       assertThat(store.putObject(location, payload, WriteCondition.NONE)).isEmpty();
       assertThat(transferNodeIndexes).hasSize(1);
       assertThat(store.putObject(location, payload, WriteCondition.NONE)).isPresent();
+    }
+  }
+
+  @Test
+  void uploadToFullNodeEndsWithoutErrorIfItsPayloadAllowsThat() throws IOException {
+    Location location = getLocation(3, ObjectStore.SINGLE_COPY_SUFFIX);
+    Payload payload = Payload.of(content);
+    transferStatus = 507;
+    try (S3ObjectStore store = startStore()) {
+      assertThat(store.putObject(location, payload.withAbandonment(), WriteCondition.NONE))
+          .isEmpty();
+      assertThatThrownBy(() -> store.putObject(location, payload, WriteCondition.NONE))
+          .hasMessageContaining("HTTP 507");
     }
   }
 
