@@ -6,5 +6,5 @@
   A time that is recorded afterwards cannot be exact either. A committer that sends at t1 and is answered at t2 observes the same whether the request or the response was delayed, and S3's `Last-Modified` has whole seconds.
 - **Option:** Stagewrite's own reader could use the pointer record's time, which is an upper bound. It would then hide a version at a time when readers did see it, for hours if the committer crashed before the record.
   It would also disagree with every other engine, and `AT` the time that `history` prints would return the previous version.
-- **Scope:** This covers only a committer that stalls and then sends its own update, or a request in flight. [A retry](killed-commit-time.md) dates the version anew.
+- **Scope:** This covers only a committer that stalls and then sends its own update, or a request in flight. [A retry](killed-commit-time.md) dates the version anew, unless it is a path table's first.
 - **Test:** `known-issues/stalled_commit_is_dated_early.py`.

@@ -74,7 +74,8 @@ record ObjectPointer(Table table) implements VersionPointer {
   public void resolveUpdate(PointerUpdate update) {
     Optional<String> damage = findDamage(update);
     if (damage.isEmpty()) {
-      applyUpdate(renewTimestamp(update));
+      // Rule 27 ignores a first update that follows a drop only if its metadata is gone.
+      applyUpdate(update.baseEtag() == null ? update : renewTimestamp(update));
       return;
     }
     TableHead head = table.findHead().orElse(null);

@@ -3,12 +3,15 @@ package dev.stagewrite.core.commit;
 import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.maintenance.TableDropper;
 import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.status.JobSummary;
@@ -25,8 +28,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses appends, in which a second publication would double the rows. */
 class AmbiguousCommitTest {
@@ -81,12 +82,8 @@ class AmbiguousCommitTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void intentIsDatedAtItsResolution(boolean isFirstVersion) {
-    if (!isFirstVersion) {
-      fixture.commitJob("base", APPEND);
-    }
+  /** Returns a job whose pointer update failed 20 s ago. */
+  private Job createUnresolvedIntent() {
     Job job = fixture.stageJob("job", APPEND, "a");
     fixture.fault =
         (operation, location, request) -> {
@@ -97,8 +94,32 @@ class AmbiguousCommitTest {
         };
     assertFailure(new Committer(job)::commitJob, ErrorCode.OUTCOME_UNKNOWN);
     fixture.fault = TestTable.NO_FAULT;
-    PointerUpdate intent = job.getStateMachine().readState().state().intent();
     fixture.advanceClock(Duration.ofSeconds(20));
+    return job;
+  }
+
+  @Test
+  void resolutionOfFirstIntentDoesNotRestoreDroppedTable() {
+    Job job = createUnresolvedIntent();
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation == Operation.PUT && location.uri().contains("/metadata/")) {
+            fixture.fault = TestTable.NO_FAULT;
+            new TableDropper(fixture.table).dropTable(false);
+          }
+          return request.get();
+        };
+
+    assertThatThrownBy(new Committer(job)::commitJob).isInstanceOf(StagewriteException.class);
+
+    assertThat(fixture.table.findHead()).isEmpty();
+  }
+
+  @Test
+  void intentIsDatedAtItsResolution() {
+    fixture.commitJob("base", APPEND);
+    Job job = createUnresolvedIntent();
+    PointerUpdate intent = job.getStateMachine().readState().state().intent();
     long retryMillis = fixture.table.getEnvironment().clock().millis();
 
     new Committer(job).commitJob();
@@ -107,7 +128,7 @@ class AmbiguousCommitTest {
     new GarbageCollector(fixture.table).collectTable(false);
     BaseTable table = fixture.loadIcebergTable();
     assertThat(table.currentSnapshot().timestampMillis()).isGreaterThanOrEqualTo(retryMillis);
-    assertThat(table.history().get(isFirstVersion ? 0 : 1).timestampMillis())
+    assertThat(table.history().get(1).timestampMillis())
         .isEqualTo(table.currentSnapshot().timestampMillis());
     assertThat(fixture.readRows()).containsExactly("a");
   }
