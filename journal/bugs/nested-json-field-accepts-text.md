@@ -6,6 +6,6 @@
 
 **Cause.** `JsonColumns.convertResult` converted only whole columns, because a cast to the column's type would round values and drop the new fields that `run` adds.
 
-**Fix.** It converts to the result's own type, with `JSON` at each declared position. The Spark connector still checks nothing.
+**Fix.** It converts to the result's own type, with `JSON` at each declared position.
 
 **Test.** `TableTypesTest.appendConvertsNestedFieldsThatWereDeclaredJson`.

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which writes are published, skipped or refused. The session serializes with Kryo. */
 final class WriteRulesTest {
@@ -90,16 +92,56 @@ final class WriteRulesTest {
     assertThat(table.resolve("data")).doesNotExist();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"on time", "", "{} {}", "{\"a\": [1", "[\"\\ud800\"]", "+INF", "01"})
+  void refusesOtherTextInJsonColumn(String text) {
+    createJsonTable();
+
+    assertThatThrownBy(() -> appendRows(selectPayloads(text, "{}"), "column"))
+        .hasStackTraceContaining("Column 'payload' is declared JSON");
+    assertThatThrownBy(() -> appendRows(selectPayloads("{}", text), "field"))
+        .hasStackTraceContaining("Column 'events.element.body' is declared JSON");
+    assertThat(readTable(spark, table).count()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" {\"a\": [1.10, NaN,]}\n", "\"\\ud83d\\ude00\"", "1e999", "null"})
+  void keepsTextOfJsonColumn(String text) {
+    createJsonTable();
+
+    appendRows(selectPayloads(text, text), "b");
+
+    assertThat(readTable(spark, table).select("payload").as(Encoders.STRING()).collectAsList())
+        .containsExactlyInAnyOrder("{}", text);
+  }
+
   @Test
-  void knownIssueJsonColumnAcceptsInvalidText() {
-    createWriter(spark.sql("SELECT '{}' AS payload"), "append")
+  void checksJsonColumnThatTheWriteDeclaresUnlessItRemovesTheDeclaration() {
+    String option = "property.stagewrite.json-column.payload";
+    Dataset<Row> rows = selectPayloads("on time", "{}");
+    assertThatThrownBy(
+            () -> createWriter(rows, "overwrite").option(option, "true").save(table.toString()))
+        .hasStackTraceContaining("Column 'payload' is declared JSON");
+    createJsonTable();
+
+    createWriter(rows, "append").option(option, "false").save(table.toString());
+
+    assertThat(readTable(spark, table).count()).isEqualTo(2);
+  }
+
+  private void createJsonTable() {
+    createWriter(selectPayloads("{}", "{}"), "append")
         .option("property.stagewrite.json-column.payload", "true")
+        .option("property.stagewrite.json-column.events.element.body", "true")
         .save(table.toString());
+  }
 
-    appendRows(spark.sql("SELECT 'on time' AS payload"), "b");
-
-    long rowCount = readTable(spark, table).count();
-    assertThatThrownBy(() -> assertThat(rowCount).isEqualTo(1)).isInstanceOf(AssertionError.class);
+  private Dataset<Row> selectPayloads(String payload, String body) {
+    return spark
+        .range(1)
+        .select(
+            functions.lit(payload).as("payload"),
+            functions.array(functions.struct(functions.lit(body).as("body"))).as("events"));
   }
 
   @Test

@@ -86,6 +86,14 @@ public record JobPlan(
     return stages.get(getStageIndex(batchIndex)).isPublished();
   }
 
+  /** Returns whether the field at {@code path} is declared JSON once the job has committed. */
+  public boolean isJsonColumn(String path) {
+    String declaration = properties.get(TableProperties.JSON_COLUMN_PREFIX + path);
+    return declaration == null
+        ? base != null && base.jsonColumns().contains(path)
+        : Boolean.parseBoolean(declaration);
+  }
+
   /** Returns the stages that have {@code stageIndex} as a direct dependency. */
   public IntStream streamDependents(int stageIndex) {
     return IntStream.range(stageIndex + 1, stages.size())

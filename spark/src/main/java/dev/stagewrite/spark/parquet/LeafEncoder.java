@@ -29,6 +29,7 @@ final class LeafEncoder {
   private final ColumnDescriptor descriptor;
   private final PrimitiveTypeName physicalType;
   private final int level;
+  private final boolean isJson;
 
   @SuppressWarnings("NullAway.Init") // Set before the first row of each row group.
   private ColumnChunkWriter writer;
@@ -39,7 +40,8 @@ final class LeafEncoder {
   private double minimum = Double.POSITIVE_INFINITY;
   private double maximum = Double.NEGATIVE_INFINITY;
 
-  LeafEncoder(int fieldId, String columnName, ColumnDescriptor descriptor) {
+  LeafEncoder(int fieldId, String columnName, ColumnDescriptor descriptor, boolean isJson) {
+    this.isJson = isJson;
     this.fieldId = fieldId;
     this.columnName = columnName;
     this.descriptor = descriptor;
@@ -217,6 +219,9 @@ final class LeafEncoder {
       throw StagewriteException.ofInvalidInput(
           "Column '%s' holds a string that is not valid UTF-8. Cast it to BINARY, or apply make_valid_utf8",
           columnName);
+    }
+    if (isJson) {
+      JsonChecker.checkText(parent.getUTF8String(ordinal).toString(), columnName);
     }
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Schema;
@@ -73,13 +74,15 @@ public final class ParquetOutput implements Closeable {
 
   /**
    * Starts a file at {@code path} for rows of {@code sparkSchema}, whose columns are matched to
-   * {@code schema} by name.
+   * {@code schema} by name. {@code isJsonColumn} takes the path of a field.
    */
-  public ParquetOutput(Path path, Schema schema, StructType sparkSchema) throws IOException {
+  public ParquetOutput(
+      Path path, Schema schema, StructType sparkSchema, Predicate<String> isJsonColumn)
+      throws IOException {
     this.path = path;
     this.schema = schema;
     this.messageType = ParquetSchemaUtil.convert(schema, "table");
-    this.encoder = new RowEncoder(schema, sparkSchema, messageType);
+    this.encoder = new RowEncoder(schema, sparkSchema, messageType, isJsonColumn);
     // Not Iceberg's appender, which parses Hadoop's default configuration for every file.
     this.fileWriter =
         new ParquetFileWriter(

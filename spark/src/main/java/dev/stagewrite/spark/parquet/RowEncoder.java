@@ -2,6 +2,7 @@ package dev.stagewrite.spark.parquet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.FieldMetrics;
 import org.apache.iceberg.Schema;
@@ -21,6 +22,7 @@ import org.apache.spark.sql.types.StructType;
 /** Splits Spark rows into Parquet columns with repetition and definition levels, without boxing. */
 final class RowEncoder {
   private final Schema schema;
+  private final Predicate<String> isJsonColumn;
   private final List<ColumnDescriptor> descriptors;
   private final List<LeafEncoder> leaves = new ArrayList<>();
   private final FieldsEncoder root;
@@ -54,7 +56,12 @@ final class RowEncoder {
     }
   }
 
-  RowEncoder(Schema schema, StructType sparkSchema, MessageType messageType) {
+  RowEncoder(
+      Schema schema,
+      StructType sparkSchema,
+      MessageType messageType,
+      Predicate<String> isJsonColumn) {
+    this.isJsonColumn = isJsonColumn;
     this.schema = schema;
     this.descriptors = messageType.getColumns();
     this.root = createFieldsEncoder(schema.asStruct(), sparkSchema, 0, 0);
@@ -119,11 +126,10 @@ final class RowEncoder {
             encodeElements(value, entries.valueArray(), repetitionLevel, level, depth);
           };
     } else {
+      String path = schema.findColumnName(field.fieldId());
       LeafEncoder leaf =
           new LeafEncoder(
-              field.fieldId(),
-              schema.findColumnName(field.fieldId()),
-              descriptors.get(firstLeafIndex));
+              field.fieldId(), path, descriptors.get(firstLeafIndex), isJsonColumn.test(path));
       leaves.add(leaf);
       encoder = leaf.createEncoder(sparkType, field.type());
     }

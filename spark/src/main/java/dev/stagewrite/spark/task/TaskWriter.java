@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.iceberg.Accessor;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionKey;
@@ -42,6 +43,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
 
   private final PartitionSpec spec;
   private final StructType schema;
+  private final Predicate<String> isJsonColumn;
   private final long targetFileSizeBytes;
   private final PartitionKey key;
   private final RowStruct rowStruct;
@@ -68,12 +70,16 @@ final class TaskWriter implements DataWriter<InternalRow> {
     }
   }
 
-  TaskWriter(Attempt attempt, PartitionSpec spec, StructType schema, long targetFileSizeBytes) {
-
+  TaskWriter(
+      Attempt attempt,
+      PartitionSpec spec,
+      StructType schema,
+      Predicate<String> isJsonColumn,
+      long targetFileSizeBytes) {
     this.attempt = attempt;
-
     this.spec = spec;
     this.schema = schema;
+    this.isJsonColumn = isJsonColumn;
     this.targetFileSizeBytes = targetFileSizeBytes;
     this.key = new PartitionKey(spec, spec.schema());
     this.rowStruct = new RowStruct(spec.schema().asStruct(), schema);
@@ -127,7 +133,7 @@ final class TaskWriter implements DataWriter<InternalRow> {
     if (file == null) {
       Path path =
           SparkEnv.get().blockManager().diskBlockManager().createTempLocalBlock()._2().toPath();
-      file = new ParquetOutput(path, spec.schema(), schema);
+      file = new ParquetOutput(path, spec.schema(), schema, isJsonColumn);
       openFiles.put(partition, file);
     }
     file.appendRow(row);

@@ -42,7 +42,8 @@ public record TaskWriterFactory(
     Job job = requireNonNull(JOB_BY_WRITE_ID.get(writeId, key -> loadJob()));
 
     Attempt attempt = job.startAttempt(partitionId, TaskResult.formatGeneration(writeId, taskId));
-    return new TaskWriter(attempt, job.getSpec(), schema, targetFileSizeBytes);
+    return new TaskWriter(
+        attempt, job.getSpec(), schema, job.getPlan()::isJsonColumn, targetFileSizeBytes);
   }
 
   private Job loadJob() {
