@@ -13,6 +13,7 @@ memory, and applies only if the weight is volatile or the value can be NULL at r
 The parser does the same to `CASE floor(random() * 2) WHEN 0 ... WHEN 1 ... END`, which was NULL in a quarter of the rows. `simple_cases` recognizes the copies by their
 equal locations, and binds the operand. No later rule edits the body of a `Let`, so branches other than literals and columns are refused.
 `UPDATE`, `DELETE` and `MERGE` print their expressions before any rule, which loses the locations, so their parser applies this one to each clause.
-A stored macro cannot, because its arguments would enter the body of the `Let` unguarded. That stays open as `macro_repeats_case_operand`.
+A stored macro cannot, because its arguments would enter the body of the `Let` unguarded. So `SimpleCases` marks each such `CASE` in the macro's tree, and the expansion prints it as
+`CASE x WHEN ...` again. The rule then sees it as if the statement had it, also if only an argument is volatile.
 
-**Test.** The `macro_arguments` and `simple_cases` cases of `rewrites.txt`, and `AssignmentTest.rowChangeEvaluatesVolatileCaseOperandOnce`. `MacroArgumentGuardTest` compares the rule's names with DuckDB's catalog, so an upgrade cannot add such a macro unseen.
+**Test.** The `macro_arguments` and `simple_cases` cases of `rewrites.txt`, the `choose_variant` and `label_of` cases of `NameScopeTest`, and `AssignmentTest.rowChangeEvaluatesVolatileCaseOperandOnce`. `MacroArgumentGuardTest` compares the rule's names with DuckDB's catalog, so an upgrade cannot add such a macro unseen.

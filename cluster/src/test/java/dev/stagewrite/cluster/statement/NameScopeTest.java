@@ -23,6 +23,10 @@ class NameScopeTest extends StatementTestBase {
         CREATE MACRO tax(net) AS net * 19;
         CREATE MACRO same(x) AS x;
         CREATE MACRO one() AS 1;
+        CREATE MACRO label_of(n, other := CASE 1 WHEN 0 THEN 'x' WHEN 1 THEN 'b' END) AS CASE n WHEN 0 THEN 'a' WHEN 1 THEN other END;
+        CREATE MACRO choose_variant() AS CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN 'b' END;
+        CREATE MACRO choose_upper() AS upper(choose_variant());
+        CREATE TABLE parts AS FROM (VALUES (1), (2)) v(id);
         CREATE MACRO plus(x, y) AS x + y;
         CREATE VIEW s.latest AS
         """
@@ -45,6 +49,7 @@ class NameScopeTest extends StatementTestBase {
       DELETE FROM w.orders WHERE EXISTS (FROM s.structs WHERE w.orders.id = 2)                            | [[1], [3]]
       UPDATE w.orders SET id = orders.id + 10 WHERE EXISTS (FROM s.rates WHERE cust = w.orders.id)        | [[3], [11], [12]]
       DELETE FROM w.orders WHERE id NOT IN (SELECT id FROM s.latest)                                      | [[1], [2]]
+      DELETE FROM w.orders WHERE choose_variant() IS NOT NULL                                             | []
       DELETE FROM w.orders o USING (?) s WHERE s.id = o.id                                                | [[3]]
       UPDATE w.orders o SET id = s.rate FROM (?) s WHERE s.id = o.id                                      | [[3], [11], [21]]
       """)
@@ -63,6 +68,15 @@ class NameScopeTest extends StatementTestBase {
       textBlock =
           """
       FROM s.orders JOIN s.latest USING (id) ORDER BY id                                           | [[1, 11], [2, 21]]
+      SELECT "default".parts.id FROM parts WHERE id > 1                                            | [[2]]
+      SELECT main.parts.id, parts.id FROM parts WHERE MAIN.Parts.id > 1                            | [[2, 2]]
+      FROM parts WHERE EXISTS (FROM s.orders parts WHERE id = main.parts.id + 2)                   | [[1]]
+      FROM parts WHERE EXISTS (WITH parts AS (SELECT 2 AS id) FROM parts WHERE id = main.parts.id) | [[2]]
+      SELECT main.parts.id FROM (SELECT {'id': 7} AS parts) main, parts WHERE parts.id = 1         | [[7]]
+      SELECT DISTINCT choose_variant() FROM range(1000) ORDER BY 1                                 | [[a], [b]]
+      SELECT DISTINCT choose_upper() FROM range(1000) ORDER BY 1                                   | [[A], [B]]
+      SELECT DISTINCT label_of(floor(random() * 2), 'b') FROM range(1000) ORDER BY 1               | [[a], [b]]
+      SELECT label_of(id - 1) FROM s.orders ORDER BY id                                            | [[a], [b], [null]]
       FROM s.orders JOIN raw.orders USING (id) ORDER BY id                                         | [[1], [2]]
       SELECT id FROM s.orders WHERE EXISTS (FROM raw.orders WHERE s.orders.id = raw.orders.id + 2) | [[3]]
       SELECT "tax(id)", "(one() + 1)" FROM (SELECT tax(id), one() + 1 FROM s.orders WHERE id = 1)  | [[19, 2]]

@@ -25,13 +25,19 @@ public final class SimpleCaseGuard {
   public static AnalysisContext rewriteQuery(AnalysisContext context) {
     return new QueryEditor(context)
         .rewriteMatches(
-            Case.class, node -> copiesVolatileOperand(context, node), SimpleCaseGuard::bindOperand);
+            Case.class,
+            node ->
+                copiesOperand(context, node)
+                    && Expressions.isVolatile(getOperand(node.branches().get(0))),
+            SimpleCaseGuard::bindOperand);
   }
 
-  private static boolean copiesVolatileOperand(AnalysisContext context, Case node) {
+  /** Returns whether each condition of {@code node} compares a copy of one operand. */
+  public static boolean copiesOperand(AnalysisContext context, Case node) {
     return node.branches().size() > 1
         && node.branches().stream().allMatch(branch -> branch.condition() instanceof Comparison)
-        && Expressions.isVolatile(getOperand(node.branches().get(0)))
+        && (Expressions.isVolatile(getOperand(node.branches().get(0)))
+            || Expressions.readsColumn(getOperand(node.branches().get(0))))
         && listSpans(context, node.branches().get(0))
             .equals(listSpans(context, node.branches().get(1)));
   }

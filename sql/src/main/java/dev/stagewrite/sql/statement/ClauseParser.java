@@ -6,30 +6,29 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.guard.ParserRefusals;
-import dev.stagewrite.sql.guard.SimpleCaseGuard;
 import dev.stagewrite.sql.syntax.FromItem;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Lets DuckDB parse one clause of a statement, as a part of a SELECT.
  *
- * @param guardsCases whether to apply {@link SimpleCaseGuard}, which needs the user's text. A macro
- *     cannot, because it would put its arguments into a Let's body, which no rule edits
+ * @param caseRewriter edits each {@code CASE x WHEN ...}, which only the user's text shows
  */
-record ClauseParser(Engine engine, boolean guardsCases) {
+record ClauseParser(Engine engine, UnaryOperator<AnalysisContext> caseRewriter) {
   ClauseParser(Engine engine) {
-    this(engine, /* guardsCases= */ false);
+    this(engine, UnaryOperator.identity());
   }
 
   /** Refuses the text for which the parser of a SELECT is refused. */
   Query parseQuery(String sql) {
     AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
     ParserRefusals.checkText(context);
-    return (guardsCases ? SimpleCaseGuard.rewriteQuery(context) : context).getQuery();
+    return caseRewriter.apply(context).getQuery();
   }
 
   SqlExpression parseExpression(TokenReader reader) {

@@ -11,7 +11,6 @@ import dev.stagewrite.sql.syntax.NodeMapper;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody;
 import dev.stagewrite.sql.syntax.SqlExpression;
-import dev.stagewrite.sql.syntax.SyntaxPrinter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,6 +28,7 @@ import java.util.stream.Stream;
  * that the rewrite rules see it and no worker needs its definition.
  *
  * @param parameters the folded names, in order
+ * @param body has the marks of {@link SimpleCases}, as do the {@code defaults}
  */
 public record Macro(
     List<String> parameters, Map<String, SqlExpression> defaults, SqlExpression body) {
@@ -37,7 +37,7 @@ public record Macro(
   /** Parses {@code (parameters) AS expression}. {@code finder} returns the macros that it calls. */
   public static Macro parse(
       Engine engine, String definition, Function<QualifiedName, Optional<Macro>> finder) {
-    ClauseParser parser = new ClauseParser(engine);
+    ClauseParser parser = new ClauseParser(engine, SimpleCases::markCases);
     Function<TokenReader, SqlExpression> parseExpression =
         reader -> {
           String sql = "SELECT (" + reader.readText() + ")";
@@ -92,7 +92,7 @@ public record Macro(
         "CREATE OR REPLACE TEMPORARY MACRO stagewrite_macro(%s) AS %s\n; DROP MACRO stagewrite_macro"
             .formatted(
                 parameters.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", ")),
-                SyntaxPrinter.formatExpression(engine, body)));
+                SimpleCases.formatExpression(engine, body)));
   }
 
   /**
@@ -192,8 +192,7 @@ public record Macro(
       textsByMarker.put(marker, "(" + element.readText() + ")");
     }
     String text =
-        SyntaxPrinter.formatExpression(
-            engine, replaceParameters(bindArguments(markers, macroName)));
+        SimpleCases.formatExpression(engine, replaceParameters(bindArguments(markers, macroName)));
     TextEdits edits = new TextEdits(text);
     for (Token token : SqlLexer.listTokens(text)) {
       String argument = token.isName() ? textsByMarker.get(token.getName()) : null;

@@ -3,6 +3,7 @@ package dev.stagewrite.sql.statement;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.sql.analysis.SelectStatement;
+import dev.stagewrite.sql.guard.SimpleCaseGuard;
 import dev.stagewrite.sql.syntax.SqlParser;
 import java.util.List;
 
@@ -97,7 +98,7 @@ public final class StatementParser {
           "RETURNING is not supported; select the rows after the statement");
     }
     if (body.isAt(CHANGE_KEYWORDS)) {
-      ClauseParser changeParser = new ClauseParser(engine, /* guardsCases= */ true);
+      ClauseParser changeParser = new ClauseParser(engine, SimpleCaseGuard::rewriteQuery);
       return new RowChangeParser(
               changeParser, changeParser.parseQuery(withClause + " SELECT 1").ctes())
           .parseChange(body);
