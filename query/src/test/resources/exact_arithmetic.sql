@@ -4,6 +4,12 @@
 SELECT round(amount * 15 / 100, 2) FROM t
 -- 0.23; 0.62; -0.62; NULL
 
+SELECT round(total, 0), round_even(total, 0), floor(total), ceil(-total), trunc(-total), total = 0.5, total > 0.4 FROM (SELECT n, sum(1 / nullif(d, 0)) OVER (ORDER BY n) AS total FROM (VALUES (0, 0), (1, 3), (2, 6), (3, 2), (4, 7)) v(n, d)) ORDER BY n
+-- NULL|NULL|NULL|NULL|NULL|NULL|NULL; 0.0|0.0|0.0|0.0|0.0|false|false; 1.0|0.0|0.0|0.0|0.0|true|true; 1.0|1.0|1.0|-1.0|-1.0|false|true; 1.0|1.0|1.0|-1.0|-1.0|false|true
+
+SELECT round(sum(1 / nullif(d, 0)) OVER w, 0), floor(sum(1 / nullif(d, 0)) OVER w), sum(1 / nullif(d, 0)) OVER w > 0.5 FROM (VALUES (0, 0), (1, 3), (2, 6), (3, 2), (4, 7)) v(n, d) WINDOW w AS (ORDER BY n) ORDER BY n
+-- NULL|NULL|NULL; 0.0|0.0|false; 1.0|0.0|false; 1.0|1.0|true; 1.0|1.0|true
+
 SELECT (amount * 15 / 100)::DECIMAL(18, 2), (amount / 0.2)::INTEGER FROM t
 -- 0.23|8; 0.62|21; -0.62|-21; NULL|NULL
 

@@ -6,37 +6,138 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.StagewriteVector;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates the program of a {@link FractionFunction} for one chunk, one token at a time. */
+/** Evaluates the program of a {@link FractionFunction} for one chunk, one operation at a time. */
 final class Program {
   private static final Set<DuckDBColumnType> NARROW_TYPES =
       Set.of(DuckDBColumnType.INTEGER, DuckDBColumnType.BIGINT, DuckDBColumnType.DECIMAL);
 
-  private Program() {}
+  private final int rowCount;
+
+  /** The rows whose operands are read as NULL, which costs no arithmetic. */
+  private final BitSet skippedRows;
+
+  private sealed interface Node {}
+
+  private record Operand(StagewriteVector vector) implements Node {}
+
+  private record Constant(Fraction value) implements Node {}
+
+  /** {@code hasSimplify} tells whether an {@link Approximation} of it can avoid a SIMPLIFY. */
+  private record Operation(Opcode opcode, Node left, Node right, boolean hasSimplify)
+      implements Node {}
+
+  private Program(int rowCount, BitSet skippedRows) {
+    this.rowCount = rowCount;
+    this.skippedRows = skippedRows;
+  }
 
   static FractionVector evaluateChunk(List<StagewriteVector> arguments, int rowCount) {
-    Deque<FractionVector> stack = new ArrayDeque<>();
-    String[] tokens = new String(arguments.get(0).getString(0), US_ASCII).split(" ", -1);
-    for (int index = 0; index < tokens.length; index++) {
-      String token = tokens[index];
+    Deque<Node> stack = new ArrayDeque<>();
+    for (String token : new String(arguments.get(0).getString(0), US_ASCII).split(" ", -1)) {
       if (token.startsWith(FractionFunction.OPERAND_PREFIX)) {
-        stack.push(readVector(arguments.get(Integer.parseInt(token.substring(1))), rowCount));
+        stack.push(new Operand(arguments.get(Integer.parseInt(token.substring(1)))));
       } else if (isOpcode(token)) {
-        FractionVector right = stack.pop();
-        stack.getFirst().applyOpcode(Opcode.valueOf(token), right);
-      } else if (index + 1 < tokens.length && isOpcode(tokens[index + 1])) {
-        stack.getFirst().applyConstant(Opcode.valueOf(tokens[++index]), parseConstant(token));
+        Opcode opcode = Opcode.valueOf(token);
+        Node right = stack.pop();
+        Node left = stack.pop();
+        stack.push(
+            new Operation(
+                opcode,
+                left,
+                right,
+                Approximation.OPCODES.contains(opcode)
+                    && (opcode == Opcode.SIMPLIFY || hasSimplify(left) || hasSimplify(right))));
       } else {
-        stack.push(new FractionVector(rowCount, parseConstant(token)));
+        stack.push(new Constant(parseConstant(token)));
       }
     }
-    return stack.pop();
+    return new Program(rowCount, new BitSet()).evaluateNode(stack.pop());
+  }
+
+  private static boolean hasSimplify(Node node) {
+    return node instanceof Operation operation && operation.hasSimplify();
+  }
+
+  private FractionVector evaluateNode(Node node) {
+    if (node instanceof Constant constant) {
+      return new FractionVector(rowCount, constant.value());
+    } else if (node instanceof Operand operand) {
+      FractionVector values = readVector(operand.vector(), rowCount);
+      skippedRows.stream().forEach(values::setNull);
+      return values;
+    }
+    Operation operation = (Operation) node;
+    FractionVector decided = decideRows(operation);
+    if (decided == null) {
+      return applyOperation(operation);
+    }
+    BitSet decidedRows = (BitSet) skippedRows.clone();
+    IntStream.range(0, rowCount).filter(decided::isNarrow).forEach(decidedRows::set);
+    if (decidedRows.cardinality() < rowCount) {
+      FractionVector exact = new Program(rowCount, decidedRows).applyOperation(operation);
+      for (int row = decidedRows.nextClearBit(0);
+          row < rowCount;
+          row = decidedRows.nextClearBit(row + 1)) {
+        Fraction value = exact.getValue(row);
+        if (value != null) {
+          decided.setValue(row, value);
+        }
+      }
+    }
+    return decided;
+  }
+
+  private FractionVector applyOperation(Operation operation) {
+    FractionVector values = evaluateNode(operation.left());
+    if (operation.right() instanceof Constant constant) {
+      values.applyConstant(operation.opcode(), constant.value());
+    } else {
+      values.applyOpcode(operation.opcode(), evaluateNode(operation.right()));
+    }
+    return values;
+  }
+
+  /**
+   * Returns the results that floating point proves, and NULL for the other rows. Returns null
+   * unless {@code operation} rounds or compares the result of a SIMPLIFY, which takes microseconds.
+   */
+  private @Nullable FractionVector decideRows(Operation operation) {
+    if (!hasSimplify(operation.left()) && !hasSimplify(operation.right())) {
+      return null;
+    }
+    return switch (operation.opcode()) {
+      case COMPARE ->
+          approximateNode(operation.left())
+              .applyOpcode(Opcode.SUBTRACT, approximateNode(operation.right()))
+              .decideSigns();
+      case ROUND, ROUND_EVEN, TRUNCATE, FLOOR, CEILING ->
+          operation.right() instanceof Constant unit
+                  && unit.value().isNarrow()
+                  && unit.value().getNarrowNumerator() == 1
+              ? approximateNode(operation.left())
+                  .decideRounding(operation.opcode(), unit.value().getNarrowDenominator())
+              : null;
+      default -> null;
+    };
+  }
+
+  private Approximation approximateNode(Node node) {
+    if (node instanceof Constant constant) {
+      return Approximation.ofConstant(constant.value(), rowCount);
+    }
+    return node instanceof Operation operation && Approximation.OPCODES.contains(operation.opcode())
+        ? approximateNode(operation.left())
+            .applyOpcode(operation.opcode(), approximateNode(operation.right()))
+        : Approximation.of(evaluateNode(node), rowCount);
   }
 
   private static boolean isOpcode(String token) {

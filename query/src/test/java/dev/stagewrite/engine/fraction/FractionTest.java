@@ -227,4 +227,39 @@ class FractionTest {
       }
     }
   }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROUND", "ROUND_EVEN", "TRUNCATE", "FLOOR", "CEILING", "COMPARE"})
+  void approximationsDecideAsFractionsDo(Opcode decision) {
+    int decidedCount = 0;
+    for (int round = 0; round < 20_000; round++) {
+      // The result is a tie or a multiple of 1/100, or lies beside one.
+      Fraction offset =
+          Fraction.ofPowerOfTen(-random.nextInt(25))
+              .multiply(Fraction.of(random.nextInt(3) - 1, 1));
+      Fraction result = Fraction.of(random.nextInt() >> random.nextInt(32), 200).add(offset);
+      Fraction summand = round % 2 == 0 ? createFraction() : Fraction.of(random.nextInt(1000), 7);
+      Fraction factor = createFraction();
+      Fraction divisor = createFraction();
+      Fraction start = result.subtract(summand).multiply(divisor).divide(factor);
+      Approximation approximation =
+          Approximation.of(new FractionVector(1, start), 1)
+              .applyOpcode(Opcode.MULTIPLY, Approximation.of(new FractionVector(1, factor), 1))
+              .applyOpcode(Opcode.DIVIDE, Approximation.ofConstant(divisor, 1))
+              .applyOpcode(Opcode.ADD, Approximation.ofConstant(summand, 1));
+      boolean isSign = decision == Opcode.COMPARE;
+      Fraction actual =
+          (isSign ? approximation.decideSigns() : approximation.decideRounding(decision, 100))
+              .getValue(0);
+      if (actual != null) {
+        decidedCount++;
+        Fraction exact = start.multiply(factor).divide(divisor).add(summand);
+        assertThat(encodeFraction(actual))
+            .isEqualTo(
+                encodeFraction(
+                    decision.applyOperation(exact, isSign ? Fraction.ZERO : Fraction.of(1, 100))));
+      }
+    }
+    assertThat(decidedCount).isBetween(5_000, 19_990);
+  }
 }
