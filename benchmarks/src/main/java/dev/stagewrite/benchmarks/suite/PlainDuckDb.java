@@ -11,6 +11,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
@@ -44,7 +45,13 @@ final class PlainDuckDb implements AutoCloseable {
   }
 
   void execute(String sql) throws IOException {
+    execute(sql, Duration.ZERO);
+  }
+
+  /** A {@code timeout} of 0 is no limit. */
+  void execute(String sql, Duration timeout) throws IOException {
     try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout((int) timeout.toSeconds());
       statement.execute(sql);
     } catch (SQLException e) {
       throw new IOException(e);
