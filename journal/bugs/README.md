@@ -9,6 +9,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [abort-before-catalog-table](abort-before-catalog-table.md) | A job that was aborted before its catalog table existed had no readable outcome |
 | [abort-of-expired-job](abort-of-expired-job.md) | An abort succeeded for a published job whose state had been restored |
 | [abort-while-planning](abort-while-planning.md) | `job abort` missed a job that was being planned |
+| [aborted-statement](aborted-statement.md) | An aborted statement blocked its script |
 | [accept-pointer-aborts-published-job](accept-pointer-aborts-published-job.md) | An interrupted repair left a published job aborted |
 | [accept-pointer-record-gap](accept-pointer-record-gap.md) | repair --accept-pointer left a gap in the pointer records |
 | [accept-pointer-reuses-version](accept-pointer-reuses-version.md) | repair --accept-pointer reused a version number |
@@ -371,6 +372,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [repair-refuses-edited-pointer](repair-refuses-edited-pointer.md) | repair refused a pointer that echo had written, and misreported discarded jobs |
 | [repair-undoes-repeated-rollback](repair-undoes-repeated-rollback.md) | repair undid a rollback that had been repeated after a kill |
 | [repeated-statement-taken-for-poll](repeated-statement-taken-for-poll.md) | A repeated statement was taken for a poll |
+| [replace-drops-not-null](replace-drops-not-null.md) | `CREATE OR REPLACE TABLE AS` removed `NOT NULL` |
 | [replaced-column-named-by-guard](replaced-column-named-by-guard.md) | A replaced column was named by the text of a guard |
 | [replaced-table-keeps-outcome-unknown](replaced-table-keeps-outcome-unknown.md) | `run` always exits 5 for a COMMITTING job whose catalog table was replaced |
 | [replacement-join](replacement-join.md) | A replacement asked only one member to admit it |
@@ -510,6 +512,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [stored-check-after-catalog-rename](stored-check-after-catalog-rename.md) | A stored check read an input after its table was renamed |
 | [stored-check-after-copy](stored-check-after-copy.md) | A stored check did not find its table after a copy to another name |
 | [stored-check-earlier-release](stored-check-earlier-release.md) | Release 0.1.0 committed without running a stored check |
+| [stored-check-names-warehouse](stored-check-names-warehouse.md) | A stored check was told that a warehouse table does not exist |
 | [stored-check-reads-foreign-input](stored-check-reads-foreign-input.md) | A writer's stored check showed rows of another writer's inputs |
 | [stored-check-set-during-commit](stored-check-set-during-commit.md) | A stored check that was set during a commit was skipped |
 | [stored-column-and-directory](stored-column-and-directory.md) | A stored column without usable statistics beat its directory |
@@ -522,6 +525,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [summarize-large-table](summarize-large-table.md) | SUMMARIZE was refused on a large table |
 | [summarize-of-cte-is-refused](summarize-of-cte-is-refused.md) | A large `SUMMARIZE` of a CTE was refused |
 | [symbolic-link-in-metadata](symbolic-link-in-metadata.md) | One commit through a symbolic link made a table depend on it |
+| [table-created-during-listing-outage](table-created-during-listing-outage.md) | A table was created above another while listings failed |
 | [table-in-foreign-location](table-in-foreign-location.md) | `drop` could delete the metadata of another engine's table |
 | [table-token-and-restrictions](table-token-and-restrictions.md) | A catalog table's token and read restrictions were ignored |
 | [tables-around-a-prefix](tables-around-a-prefix.md) | A prefix read the dead files of a table |

@@ -174,7 +174,11 @@ public final class QueryPlanner {
       RefreshPlanner refresh =
           new RefreshPlanner(Table.at(environment, bound.table()), head, bound, session);
       return refresh.defineJob(
-          defineJob(bound, head, session, locator, engine, Map.of(), refresh::planFullRun));
+          binding
+              .completion()
+              .apply(
+                  defineJob(
+                      bound, head, session, locator, engine, Map.of(), refresh::planFullRun)));
     }
     return bound.mode().isRewrite()
         ? new CorrectionPlanner(

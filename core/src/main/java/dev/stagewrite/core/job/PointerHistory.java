@@ -57,7 +57,7 @@ public final class PointerHistory {
       if (!toleratesOutage || e.getCode() != ErrorCode.STORE_UNAVAILABLE) {
         throw e;
       }
-      // A new table must not depend on listings. Cleanup does, and repeats this check.
+      // A commit must not depend on listings. Opening a new table's job does, as does cleanup.
       LOGGER.warn(
           "table={} was not checked for a lost version pointer: {}",
           table.getLocation(),

@@ -421,7 +421,7 @@ public final class StateReconciler {
             () -> {
               List<Runnable> listings =
                   new ArrayList<>(List.of(() -> new PointerHistory(table).checkHead(head)));
-              if (head.isEmpty() && !table.isInCatalog()) {
+              if (head.isEmpty() && !table.isInCatalog() && !TableLayout.isInspection(jobId)) {
                 listings.add(() -> NewTableChecker.checkLocation(table));
               }
               table.getEnvironment().parallelism().forEach(listings, Runnable::run);

@@ -58,6 +58,11 @@ public record CheckScope(List<String> tableNames, List<String> inputNames, @Null
     }
   }
 
+  /** Returns whether {@code name} has any meaning. */
+  public boolean hasName(String name) {
+    return Stream.of(Meaning.values()).flatMap(this::listNames).anyMatch(name::equalsIgnoreCase);
+  }
+
   /**
    * Returns the only meaning of {@code name}, or empty if it has none.
    *

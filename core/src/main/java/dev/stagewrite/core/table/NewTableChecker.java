@@ -1,6 +1,5 @@
 package dev.stagewrite.core.table;
 
-import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +24,8 @@ public final class NewTableChecker {
 
   /**
    * Refuses a location that readers cannot parse, that is inside another table, that is a namespace
-   * of tables, or that holds another engine's table. A catalog shows nothing below a table.
+   * of tables, or that holds another engine's table. A catalog shows nothing below a table. It
+   * fails if the store does, because a failed listing does not show that the location is empty.
    */
   public static void checkLocation(Table table) {
     checkName(table.getLocation());
@@ -41,10 +40,7 @@ public final class NewTableChecker {
             Runnable::run);
   }
 
-  /**
-   * A job or copy creates a state before any metadata file. A job must not depend on listings, so
-   * only the requests that follow a listed metadata file must succeed.
-   */
+  /** A job or copy creates a state before any metadata file. */
   private static void checkOwner(Table table) {
     TableLayout layout = table.getLayout();
     ObjectStore store = table.getStore();
@@ -64,10 +60,10 @@ public final class NewTableChecker {
     }
   }
 
-  /** Returns the metadata files on the pages before the first one that fails. */
+  /** Returns the metadata files on the pages before the first one that is denied. */
   private static List<Location> listMetadataFiles(Table table) {
     List<Location> files = new ArrayList<>();
-    return listIfAvailable(
+    return callIfPermitted(
         () -> {
           table
               .getStore()
@@ -113,7 +109,7 @@ public final class NewTableChecker {
               .map(
                   parents,
                   parent ->
-                      listIfAvailable(
+                      callIfPermitted(
                           () ->
                               table
                                   .getStore()
@@ -164,21 +160,10 @@ public final class NewTableChecker {
 
   /** A writer needs no access outside its table. */
   private static <T> T callIfPermitted(Supplier<T> request, T defaultValue) {
-    return callOrDefault(request, defaultValue, ErrorCode::isConclusive);
-  }
-
-  /** A writer must not depend on listings. */
-  private static <T> T listIfAvailable(Supplier<T> listing, T defaultValue) {
-    return callOrDefault(
-        listing, defaultValue, code -> code.isConclusive() || code == ErrorCode.STORE_UNAVAILABLE);
-  }
-
-  private static <T> T callOrDefault(
-      Supplier<T> request, T defaultValue, Predicate<ErrorCode> isTolerated) {
     try {
       return request.get();
     } catch (StagewriteException e) {
-      if (!isTolerated.test(e.getCode())) {
+      if (!e.getCode().isConclusive()) {
         throw e;
       }
       LOGGER.debug("The check for nested tables is incomplete: {}", e.getMessage());

@@ -84,6 +84,7 @@ class CommitterTest {
 
   @Test
   void commitsWhileListingsFail() {
+    Job first = fixture.openJob("first", OVERWRITE, 1);
     fixture.fault =
         (operation, location, request) -> {
           if (operation == Operation.LIST) {
@@ -91,7 +92,8 @@ class CommitterTest {
           }
           return request.get();
         };
-    fixture.commitJob("first", OVERWRITE, "a", "b", "c");
+    stageBatch(first, 0, "a", "b", "c");
+    new Committer(first).commitJob();
     fixture.commitJob("second", APPEND, "d");
     assertThat(fixture.readRows()).containsExactly("a", "b", "c", "d");
   }

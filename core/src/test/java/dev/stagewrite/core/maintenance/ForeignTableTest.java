@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
+import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestTable;
@@ -66,6 +67,14 @@ class ForeignTableTest {
   }
 
   @Test
+  void createsNoTableWhileListingsFail() {
+    failRequests((operation, location) -> operation == Operation.LIST);
+
+    assertFailure(() -> fixture.commitJob("job", APPEND, "a"), ErrorCode.STORE_UNAVAILABLE);
+    assertThat(fixture.store.getObjects()).containsOnlyKeys(FOREIGN_FILE);
+  }
+
+  @Test
   void cleanupKeepsMetadataFileThatNoListingShowed() {
     commitWithoutListings();
 
@@ -91,7 +100,9 @@ class ForeignTableTest {
   }
 
   private void commitWithoutListings() {
-    failRequests((operation, location) -> operation == Operation.LIST);
+    fixture.fault =
+        (operation, location, request) ->
+            operation == Operation.LIST ? new ListPage(List.of(), List.of(), null) : request.get();
     fixture.commitJob("job", APPEND, "a");
     fixture.fault = TestTable.NO_FAULT;
   }

@@ -6,8 +6,10 @@ import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.TableProperties;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.table.CheckScope;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.JobProperties;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
@@ -35,6 +37,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
 
 /**
  * Converts a request whose SQL names tables, or is a statement that writes, to one over inputs
@@ -45,7 +48,7 @@ public final class StatementBinder {
   /**
    * What the planner plans.
    *
-   * @param completion converts the planned job to that of the statement
+   * @param completion converts the planned job to that of the statement; idempotent
    */
   public record Binding(
       QueryRequest request, Optional<TableHead> head, UnaryOperator<JobDefinition> completion) {}
@@ -71,6 +74,8 @@ public final class StatementBinder {
     StatementBinder binder = new StatementBinder(environment, engine, request, head);
     Binding binding =
         StatementParser.isWrite(request.sql()) ? binder.bindStatement() : binder.bindQuery();
+    TableProperties.listChecks(Optional.empty(), binding.request().properties(), request.mode())
+        .forEach(binder::checkStoredNames);
     // The names of a check's own scope have no namespace.
     List<String> checks =
         request.checks().stream()
@@ -123,12 +128,33 @@ public final class StatementBinder {
 
   /** The planner reports a text that is not one SELECT. */
   private String resolveIfValid(String sql, Predicate<String> mayBeTable) {
+    return isOneQuery(sql) ? resolver.resolveQuery(sql, mayBeTable) : sql;
+  }
+
+  private boolean isOneQuery(String sql) {
     SelectStatement.checkText(sql);
     return SqlParser.tryParseStatements(engine, sql)
-            .filter(statements -> statements.size() == 1)
-            .isPresent()
-        ? resolver.resolveQuery(sql, mayBeTable)
-        : sql;
+        .filter(statements -> statements.size() == 1)
+        .isPresent();
+  }
+
+  /** A stored check also binds the writers that have another warehouse, or none. */
+  private void checkStoredNames(String check) {
+    if (!isOneQuery(check)) {
+      return;
+    }
+    CheckScope scope =
+        StoredChecks.findScope(
+                head.map(TableHead::metadata).orElse(null), check, request.toCheckScope())
+            .addNames(request.toCheckScope());
+    new TableResolver(environment, engine, request)
+        .findExternalName(check, scope::hasName)
+        .ifPresent(
+            label -> {
+              throw StagewriteException.ofInvalidInput(
+                  "Cannot store the check '%s': %s is outside its scope. A stored check binds every writer, also one without this warehouse, so it reads only job_result, job_version (the table after the commit), job_base and the job's inputs, and calls no macro. To use warehouse names in one job, pass --check",
+                  check.strip(), label);
+            });
   }
 
   private Binding createBinding(QueryRequest resolved) {
@@ -212,10 +238,15 @@ public final class StatementBinder {
             .withUnpartitioned(fields == null ? isMarkedPlaceholder : fields.isEmpty())
             .withSortBy(create.sortTerms())
             .withProperties(listProperties(create));
+    // A query states no constraint, so a column that it replaces keeps NOT NULL.
     Set<String> requiredNames =
-        create.columns().stream()
-            .filter(Statement.ColumnDefinition::isRequired)
-            .map(Statement.ColumnDefinition::name)
+        (query != null && tableExists
+                ? head.orElseThrow().metadata().schema().columns().stream()
+                    .filter(Types.NestedField::isRequired)
+                    .map(Types.NestedField::name)
+                : create.columns().stream()
+                    .filter(Statement.ColumnDefinition::isRequired)
+                    .map(Statement.ColumnDefinition::name))
             .collect(Collectors.toSet());
     return new Binding(
         resolved,

@@ -105,6 +105,34 @@ public final class TableResolver {
     return resolved.withInputs(inputs).withInputVersions(versions);
   }
 
+  /**
+   * Returns the first table, view or macro of the warehouse or a catalog that {@code sql} names. A
+   * name that satisfies {@code isLocalName} hides a table.
+   */
+  Optional<String> findExternalName(String sql, Predicate<String> isLocalName) {
+    if (environment.warehouse() != null) {
+      new MacroCalls(this::parseQuery, this::findMacro).expandStatement(engine, sql);
+    }
+    return Stream.concat(
+            definitions.stream().map(PinnedDefinition::label),
+            parseQuery(sql).listExternalTables().stream()
+                .filter(table -> isExternalTable(table, isLocalName))
+                .map(table -> "Table " + String.join(".", table.path())))
+        .findFirst();
+  }
+
+  private boolean isExternalTable(NamedTable table, Predicate<String> isLocalName) {
+    boolean isLocal = isLocalName.test(table.getName());
+    if (!needsResolution(table, isLocal ? Set.of(table.getName()) : Set.of(), name -> true)) {
+      return false;
+    }
+    QualifiedName name = new QualifiedName(table.path());
+    return table.path().size() > 1
+        || (!isLocal
+            && (warehouse.hasTable(warehouse.locateTable(name))
+                || warehouse.findDefinition(ObjectKind.VIEW, name).isPresent()));
+  }
+
   /** Returns the views and macros that this resolver has expanded. */
   List<PinnedDefinition> listDefinitions() {
     return List.copyOf(definitions);

@@ -103,8 +103,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void publishesEachAppendOnceDespiteLostResponsesAndFailedListings() throws Exception {
-    port.setFaults(
-        "{\"seed\":3,\"lostResponseRate\":0.5,\"conflictRate\":0.1,\"listingFailureRate\":1}");
+    String faults =
+        "{\"seed\":3,\"lostResponseRate\":0.5,\"conflictRate\":0.1,\"listingFailureRate\":%d}";
+    port.setFaults(faults.formatted(0));
     Table table = Table.at(Environment.of(new ConditionCheckingObjectStore(store)), root);
     for (int version = 1; version <= 4; version++) {
       Job job =
@@ -119,6 +120,10 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                               TestTable.SCHEMA, List.of(), WriteMode.APPEND, head),
                           3))
               .job();
+      if (version == 1) {
+        // Only opening the first job of a table needs a listing.
+        port.setFaults(faults.formatted(1));
+      }
       IntStream.range(0, 3).forEach(index -> TestTable.stageBatch(job, index, "row"));
       assertThat(new Committer(job).commitJob().version()).isEqualTo(version);
     }

@@ -1,0 +1,9 @@
+# `CREATE OR REPLACE TABLE AS` removed `NOT NULL`
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** The column kept its comment, but then accepted NULL.
+- **Cause:** Every column of a query is nullable, and an overwrite takes the output's columns.
+- **Fix:** A top-level column that keeps its name stays required, and the writer refuses a NULL. A column list still states the constraint itself.
+  A refresh compares the completed definition, or it would always run in full.
+- **Scope:** `run --mode overwrite` still makes columns nullable, as release 0.4.0 documents.
+- **Tests:** `TableConstraintTest`.
