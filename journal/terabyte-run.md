@@ -113,5 +113,5 @@ The machines were returned four minutes later. **There is no checksum with failu
 | Cause | State |
 |---|---|
 | [All nodes searched for those groups' leaders](bugs/leader-search-overloads-group.md), which kept them down | Fixed, but not run at this size |
-| Every consumer reads a short range of every object that a lost worker has in the store. Such reads were most of the 257,000 failed requests in the logs | Open: `exchange_request_flood` in the [known issues](../docs/known-issues.md) |
-| Every worker writes the same marker for each worker that it cannot reach, 13,000 times in all | Open; its share of the load was not measured |
+| Every consumer reads a short range of every object that a lost worker has in the store. Such reads were most of the 257,000 failed requests in the logs | [Fixed](exchange-adoption.md), but not run at this size |
+| Every worker writes the same marker for each worker that it cannot reach, 13,000 times in all | [Fixed](exchange-adoption.md); its share of the load was not measured |

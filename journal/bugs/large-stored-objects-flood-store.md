@@ -12,5 +12,4 @@ therefore copies nothing. The same job sent 6,107 reads, and published the same 
 **Test.** `ExchangeServerTest.largeStoredObjectIsCopiedToDiskAfterRepeatedShortReads` counted 256 requests with the copy disabled, and counts 17.
 
 **Cost and limits.** Each engine process can transfer and keep up to 1 GiB for a stage, and reads single ranges beyond that. The bound holds for each process, so hundreds of workers
-that each read a few ranges gain nothing. That would need one live worker to serve each lost copy, which changes the protocol and was not tried.
-`ExchangeServerTest.knownIssueEachWorkerReadsItsOwnRanges` shows it.
+that each read a few ranges gain nothing. [Adoption](../exchange-adoption.md) now covers them.

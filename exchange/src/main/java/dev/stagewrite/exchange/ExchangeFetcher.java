@@ -6,8 +6,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.AdoptedReads;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.plan.ExchangeRange;
 import dev.stagewrite.plan.ExchangeSource;
 import dev.stagewrite.plan.ReadMode;
@@ -95,15 +98,27 @@ public final class ExchangeFetcher implements SegmentSource {
       FetchKey key, PartialFetch fetch, Runnable checkCancellation) throws IOException {
     Map<Location, String> failures = new HashMap<>();
     try {
+      Environment environment = job.getTable().getEnvironment();
+      ExchangeDirectory.Owner owner = job.getExchangeOwner(key.stageIndex());
+      AdoptedReads adopted =
+          environment.exchange().startAdoptedReads(owner, environment.parallelism());
       while (true) {
         Map<Integer, ObjectRange> copies =
             locator.findCopies(fetch.listMissingRanges(), failures.keySet());
         if (copies.isEmpty()) {
           break;
         }
+        copies.replaceAll(
+            (index, copy) ->
+                copy.content() != null
+                    ? copy
+                    : copy.withLocation(
+                        adopted.selectCopy(
+                            copy.location(), copy.objectSizeBytes(), copy.sumSizeBytes())));
         failures.putAll(
-            fetch.readCopies(
-                job.getTable(), job.getExchangeOwner(key.stageIndex()), copies, checkCancellation));
+            adopted.resolveFailures(
+                fetch.readCopies(job.getTable(), owner, copies, checkCancellation),
+                checkCancellation));
         locator.addLosses(failures.keySet());
       }
     } catch (IOException | RuntimeException e) {

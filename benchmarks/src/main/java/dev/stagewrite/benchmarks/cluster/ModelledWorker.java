@@ -310,7 +310,8 @@ public final class ModelledWorker {
                 .map(assignment -> new WorkerMessage.OutputSize(assignment.id(), 0))
                 .toList(),
             isDraining,
-            List.copyOf(storedObjects)));
+            List.copyOf(storedObjects),
+            List.of()));
     List.of(inputSizes, computed, reports, storedObjects).forEach(List::clear);
   }
 }

@@ -3,11 +3,10 @@ package dev.stagewrite.cluster.exchange;
 import dev.stagewrite.cluster.concurrent.ThreadPools;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
-import dev.stagewrite.core.exchange.ExchangeStorage;
+import dev.stagewrite.core.exchange.ObjectAdopter;
 import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.table.Environment;
-import dev.stagewrite.core.table.Table;
 import dev.stagewrite.engine.ScratchDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,13 +37,13 @@ public final class ExchangeCleaner implements AutoCloseable {
   private static final class Schedule {
     long dueTick;
     int intervalTicks;
-    boolean hasSuspended;
   }
 
   private final ExchangeEvictor evictor;
   private final ExchangeDirectory directory;
   private final WorkerAddress address;
   private final StageRetentions retentions;
+  private final ObjectAdopter adopter;
   private final Map<ExchangeDirectory.Owner, Schedule> schedules = new HashMap<>();
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
@@ -57,7 +56,9 @@ public final class ExchangeCleaner implements AutoCloseable {
       Environment environment,
       ExchangeDirectory directory,
       WorkerAddress address,
-      StageRetentions retentions) {
+      StageRetentions retentions,
+      ObjectAdopter adopter) {
+    this.adopter = adopter;
     this.retentions = retentions;
     this.evictor = new ExchangeEvictor(environment, directory);
     this.directory = directory;
@@ -70,6 +71,9 @@ public final class ExchangeCleaner implements AutoCloseable {
       if (++tick == resumptionTick) {
         directory.setSuspended(false);
       }
+      if (retentions.pollUnreachableReport() && tick >= resumptionTick) {
+        suspendWrites();
+      }
       Set<ExchangeDirectory.Owner> releasedStages = retentions.drainReleasedStages();
       for (Map.Entry<ExchangeDirectory.Owner, Path> stage : directory.listStages().entrySet()) {
         Schedule schedule = schedules.computeIfAbsent(stage.getKey(), owner -> new Schedule());
@@ -78,7 +82,9 @@ public final class ExchangeCleaner implements AutoCloseable {
         } else if (tick >= schedule.dueTick) {
           schedule.intervalTicks = Math.min(MAXIMUM_INTERVAL_TICKS, schedule.intervalTicks + 1);
           schedule.dueTick = tick + schedule.intervalTicks;
-          checkStage(stage.getKey(), stage.getValue(), schedule);
+          if (!retentions.isRetained(stage.getKey()) && !evictor.isNeeded(stage.getKey())) {
+            deleteStage(stage.getKey(), stage.getValue());
+          }
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -89,29 +95,18 @@ public final class ExchangeCleaner implements AutoCloseable {
   private void deleteStage(ExchangeDirectory.Owner owner, Path path) throws IOException {
     ScratchDirectory.deleteRecursively(path);
     schedules.remove(owner);
+    adopter.forgetStage(owner);
   }
 
-  private void checkStage(ExchangeDirectory.Owner owner, Path path, Schedule schedule)
-      throws IOException {
-    if (!retentions.isRetained(owner) && !evictor.isNeeded(owner)) {
-      deleteStage(owner, path);
-    } else if (!schedule.hasSuspended
-        && Table.at(evictor.environment(), owner.table())
-            .getStore()
-            .headObject(
-                ExchangeStorage.getUnreachableMarker(
-                    evictor.getStageLayout(owner).getExchangePrefix(), address))
-            .isPresent()) {
-      LOGGER.warn(
-          "Another worker cannot reach {}:{}, so exchange data goes to the store for {} s; check --advertised-host and --exchange-port",
-          address.host(),
-          address.port(),
-          suspensionTicks * TICK_MILLIS / 1000);
-      directory.setSuspended(true);
-      schedule.hasSuspended = true;
-      resumptionTick = tick + suspensionTicks;
-      suspensionTicks = Math.min(MAXIMUM_SUSPENSION_TICKS, 2 * suspensionTicks);
-    }
+  private void suspendWrites() throws IOException {
+    LOGGER.warn(
+        "Another worker cannot reach {}:{}, so exchange data goes to the store for {} s; check --advertised-host and --exchange-port",
+        address.host(),
+        address.port(),
+        suspensionTicks * TICK_MILLIS / 1000);
+    directory.setSuspended(true);
+    resumptionTick = tick + suspensionTicks;
+    suspensionTicks = Math.min(MAXIMUM_SUSPENSION_TICKS, 2 * suspensionTicks);
   }
 
   @Override

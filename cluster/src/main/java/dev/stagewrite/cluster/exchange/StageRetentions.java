@@ -12,9 +12,11 @@ import java.util.Set;
 public final class StageRetentions {
   private final Set<ExchangeDirectory.Owner> retainedStages = new HashSet<>();
   private final Set<ExchangeDirectory.Owner> releasedStages = new HashSet<>();
+  private boolean isUnreachable;
 
   /** Takes a message of the active coordinator. */
   public synchronized void applyMessage(CoordinatorMessage message) {
+    isUnreachable |= Boolean.TRUE.equals(message.isUnreachable());
     for (StageRetention retention : message.retentions()) {
       if (retention.isReleased()) {
         retainedStages.remove(retention.stage());
@@ -36,6 +38,13 @@ public final class StageRetentions {
   /** Returns whether the coordinator will announce the stage's release. */
   synchronized boolean isRetained(ExchangeDirectory.Owner stage) {
     return retainedStages.contains(stage);
+  }
+
+  /** Returns whether a reader has failed to reach this worker since the previous call. */
+  synchronized boolean pollUnreachableReport() {
+    boolean wasUnreachable = isUnreachable;
+    isUnreachable = false;
+    return wasUnreachable;
   }
 
   /** Returns the stages that were released since the previous call. */

@@ -4,16 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.cluster.exchange.ExchangeCleaner;
 import dev.stagewrite.cluster.exchange.StageRetentions;
+import dev.stagewrite.core.Json;
+import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.exchange.AdoptionRequest;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.exchange.ExchangeSignature;
 import dev.stagewrite.core.exchange.FileRange;
+import dev.stagewrite.core.exchange.ObjectAdopter;
 import dev.stagewrite.core.exchange.WorkerAddress;
+import dev.stagewrite.core.maintenance.ExchangeEvictor;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.ScratchDirectory;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -21,6 +27,8 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +41,7 @@ public final class ExchangeServer implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
+  private static final int ADOPTION_CONCURRENCY = 4;
 
   private final ServerSettings settings;
   private final ScratchDirectory scratch;
@@ -41,6 +50,10 @@ public final class ExchangeServer implements AutoCloseable {
   private final WorkerAddress address;
   private final StageRetentions retentions = new StageRetentions();
   private final ExchangeCleaner cleaner;
+  private final ExecutorService adoptionThreads =
+      Executors.newFixedThreadPool(
+          ADOPTION_CONCURRENCY, Parallelism.createThreadFactory("stagewrite-adopter"));
+  private final ObjectAdopter adopter;
 
   /**
    * Returns once the port is bound.
@@ -70,7 +83,16 @@ public final class ExchangeServer implements AutoCloseable {
       scratch.close();
       throw e;
     }
-    cleaner = new ExchangeCleaner(environment, directory, address, retentions);
+    ExchangeEvictor evictor = new ExchangeEvictor(environment, directory);
+    adopter =
+        new ObjectAdopter(
+            environment.store(),
+            directory,
+            address,
+            owner -> evictor.getStageLayout(owner).getExchangePrefix(),
+            adoptionThreads,
+            System::nanoTime);
+    cleaner = new ExchangeCleaner(environment, directory, address, retentions, adopter);
   }
 
   /** Returns what a process of this worker needs to store its exchange data in {@code mode}. */
@@ -104,12 +126,28 @@ public final class ExchangeServer implements AutoCloseable {
       request.response().setStatusCode(403).end();
       return;
     }
+    if (AdoptionRequest.matchesPath(path)) {
+      request
+          .body()
+          .map(body -> answerAdoption(path, body.getBytes()))
+          .onSuccess(request.response()::end)
+          .onFailure(failure -> request.response().setStatusCode(400).end());
+      return;
+    }
     List<FileRange> ranges = FileRange.parseRequestPath(path);
     if (ranges.isEmpty()) {
       request.response().setStatusCode(400).end();
     } else {
       new RangeSender(directory, request).sendRanges(ranges);
     }
+  }
+
+  private Buffer answerAdoption(String path, byte[] body) {
+    if (!path.equals(AdoptionRequest.formatPath(body))) {
+      throw new IllegalArgumentException("path=" + path + " does not have the hash of the body");
+    }
+    return Buffer.buffer(
+        Json.encodeValue(adopter.adoptObjects(Json.decodeValue(body, AdoptionRequest.class))));
   }
 
   private boolean isAuthorized(String path, String authorization) {
@@ -126,6 +164,7 @@ public final class ExchangeServer implements AutoCloseable {
   public void close() {
     cleaner.close();
     vertx.close().await();
+    adoptionThreads.shutdownNow();
     scratch.close();
   }
 }

@@ -34,7 +34,8 @@ final class MessageEncoder {
                 List.of(),
                 events.outputSizes(),
                 events.isDraining(),
-                events.storedObjects())));
+                events.storedObjects(),
+                events.unreachableIds())));
     for (WorkerMessage.Report report : events.reports()) {
       content = encodeReport(events, report);
       if (content.length > limitBytes) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedPlans the jobs whose engines the worker can release
  * @param lossUpdate present if the worker has yet to learn of lost or replaced exchange data
  * @param retentions the changes since the previous message, which apply before {@code endedPlans}
+ * @param isUnreachable true if another worker cannot reach this one's exchange port, or else null
  */
 public record CoordinatorMessage(
     long epoch,
@@ -23,20 +24,21 @@ public record CoordinatorMessage(
     List<PlanKey> endedPlans,
     @Nullable LossUpdate lossUpdate,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<StageRetention> retentions) {
+        List<StageRetention> retentions,
+    @Nullable Boolean isUnreachable) {
   /** The epoch of a coordinator that does not hold the lease. */
   public static final long STANDBY_EPOCH = 0;
 
   /** Creates a message without a loss update or retentions. */
   public CoordinatorMessage(
       long epoch, List<Assignment> assignments, List<Long> cancelledIds, List<PlanKey> endedPlans) {
-    this(epoch, assignments, cancelledIds, endedPlans, null, List.of());
+    this(epoch, assignments, cancelledIds, endedPlans, null, List.of(), null);
   }
 
   /** Returns a message that only carries {@code update}. */
   public static CoordinatorMessage ofLossUpdate(LossUpdate update) {
     return new CoordinatorMessage(
-        STANDBY_EPOCH, List.of(), List.of(), List.of(), update, List.of());
+        STANDBY_EPOCH, List.of(), List.of(), List.of(), update, List.of(), null);
   }
 
   /** Returns a message that only cancels assignments. */

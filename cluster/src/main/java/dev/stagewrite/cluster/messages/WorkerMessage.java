@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.job.Fragment;
 import dev.stagewrite.core.storage.Location;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param registration present in the first message of each connection and epoch
  * @param isDraining whether the worker accepts no further assignments
  * @param storedObjects the keys to which it has uploaded exchange objects of its disk
+ * @param unreachableIds the instance ids of the workers whose exchange port it could not reach
  */
 public record WorkerMessage(
     long epoch,
@@ -29,8 +31,10 @@ public record WorkerMessage(
     List<OutputSize> outputSizes,
     boolean isDraining,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Location> storedObjects) {
-  /** Creates a message without stored objects. */
+        List<Location> storedObjects,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> unreachableIds) {
+  /** Creates a message without stored objects or unreachable workers. */
   public WorkerMessage(
       long epoch,
       @Nullable Registration registration,
@@ -39,7 +43,16 @@ public record WorkerMessage(
       List<Report> reports,
       List<OutputSize> outputSizes,
       boolean isDraining) {
-    this(epoch, registration, inputSizes, computed, reports, outputSizes, isDraining, List.of());
+    this(
+        epoch,
+        registration,
+        inputSizes,
+        computed,
+        reports,
+        outputSizes,
+        isDraining,
+        List.of(),
+        List.of());
   }
 
   /**
@@ -50,6 +63,7 @@ public record WorkerMessage(
    * @param uploading the other attempts that have not been reported
    * @param instanceId ends the names of the exchange objects on the worker's disk; null if it
    *     serves none
+   * @param adopter where it serves stored objects; null if it keeps no exchange data on its disk
    */
   public record Registration(
       String name,
@@ -57,7 +71,19 @@ public record WorkerMessage(
       List<Assignment> pending,
       List<Assignment> uploading,
       WorkerVersions versions,
-      @Nullable String instanceId) {
+      @Nullable String instanceId,
+      @Nullable WorkerAddress adopter) {
+    /** Creates the registration of a worker that serves no stored objects. */
+    public Registration(
+        String name,
+        int slotCount,
+        List<Assignment> pending,
+        List<Assignment> uploading,
+        WorkerVersions versions,
+        @Nullable String instanceId) {
+      this(name, slotCount, pending, uploading, versions, instanceId, null);
+    }
+
     /** Creates the registration of a worker that serves no exchange data. */
     public Registration(
         String name,
@@ -65,7 +91,7 @@ public record WorkerMessage(
         List<Assignment> pending,
         List<Assignment> uploading,
         WorkerVersions versions) {
-      this(name, slotCount, pending, uploading, versions, null);
+      this(name, slotCount, pending, uploading, versions, null, null);
     }
   }
 

@@ -271,7 +271,9 @@ final class Dispatcher {
   }
 
   void sendLossUpdates() {
-    workers.stream().filter(WorkerSession::hasLossUpdate).forEach(workersWithDirectives::add);
+    workers.stream()
+        .filter(worker -> worker.hasLossUpdate() || worker.hasUnreachableReport)
+        .forEach(workersWithDirectives::add);
     sendDirectives();
   }
 }

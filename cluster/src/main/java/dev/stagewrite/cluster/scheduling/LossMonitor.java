@@ -3,8 +3,10 @@ package dev.stagewrite.cluster.scheduling;
 import dev.stagewrite.cluster.api.Failure;
 import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.core.exchange.WorkerAddress;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.exchange.StageCopies;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +39,11 @@ final class LossMonitor {
   /** Replacements within this interval share a message. */
   private static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Every worker gets the whole list of adopters after each change, so both are bounded. */
+  private static final int ADOPTER_LIMIT = 256;
+
+  private static final long ADOPTER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Dispatcher dispatcher;
 
   /** The workers whose absence is a loss even before the registration timeout. */
@@ -43,6 +51,12 @@ final class LossMonitor {
 
   private Set<String> lostHolders = Set.of();
   private Set<String> announcedIds = Set.of();
+  private final Set<String> unreachableIds = new HashSet<>();
+
+  /** Null while the workers keep the list of the previous term. */
+  private @Nullable List<WorkerAddress> adopters;
+
+  private long nextAdoptersNanos;
   private long termNanos;
   private long nextUpdateNanos;
 
@@ -57,7 +71,42 @@ final class LossMonitor {
             announcedIds,
             dispatcher.jobs.stream()
                 .flatMap(job -> job.recovery.copies.listReplacements().stream())
-                .toList()));
+                .toList(),
+            adopters));
+  }
+
+  /** Tells these workers, if they are alive, that a reader cannot reach them. */
+  void addUnreachableReports(List<String> instanceIds) {
+    unreachableIds.addAll(instanceIds);
+  }
+
+  private void forwardUnreachableReports() {
+    if (!unreachableIds.isEmpty()) {
+      dispatcher.workers.stream()
+          .filter(worker -> unreachableIds.contains(worker.instanceId))
+          .forEach(worker -> worker.hasUnreachableReport = true);
+      unreachableIds.clear();
+    }
+  }
+
+  /** A successor selects the same workers, so a failover moves no adopted copy. */
+  private void announceAdopters() {
+    if (termNanos < nextAdoptersNanos || isAwaitingRegistrations(listHolders())) {
+      return;
+    }
+    nextAdoptersNanos = termNanos + ADOPTER_INTERVAL_NANOS;
+    List<WorkerAddress> selected =
+        dispatcher.workers.stream()
+            .filter(WorkerSession::isAvailable)
+            .flatMap(worker -> Stream.ofNullable(worker.adopter))
+            .sorted(Comparator.comparing(WorkerAddress::instanceId))
+            .limit(ADOPTER_LIMIT)
+            .toList();
+    if (!selected.equals(adopters)) {
+      adopters = selected;
+      LossUpdate update = new LossUpdate(null, List.of(), selected);
+      dispatcher.workers.forEach(worker -> worker.enqueueLossUpdate(update));
+    }
   }
 
   private void expectHolder(String instanceId) {
@@ -130,6 +179,8 @@ final class LossMonitor {
     for (JobSchedule job : dispatcher.jobs) {
       job.recovery.updateLosses(lostHolders).forEach(index -> cancelRecovery(job, index, nowNanos));
     }
+    forwardUnreachableReports();
+    announceAdopters();
     dispatcher.sendLossUpdates();
   }
 
@@ -145,13 +196,22 @@ final class LossMonitor {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private Set<String> findAbsentHolders() {
+  private Set<String> listHolders() {
     Set<String> holders = new HashSet<>();
     dispatcher.jobs.forEach(job -> holders.addAll(job.recovery.copies.getHolders()));
-    if (termNanos
+    return holders;
+  }
+
+  private boolean isAwaitingRegistrations(Set<String> holders) {
+    return termNanos
         < Math.min(
             MAXIMUM_REGISTRATION_NANOS,
-            Math.max(REGISTRATION_TIMEOUT_NANOS, holders.size() * REGISTRATION_NANOS_PER_HOLDER))) {
+            Math.max(REGISTRATION_TIMEOUT_NANOS, holders.size() * REGISTRATION_NANOS_PER_HOLDER));
+  }
+
+  private Set<String> findAbsentHolders() {
+    Set<String> holders = listHolders();
+    if (isAwaitingRegistrations(holders)) {
       holders.retainAll(expectedHolders);
     }
     if (!holders.isEmpty()) {

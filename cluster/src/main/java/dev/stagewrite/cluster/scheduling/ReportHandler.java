@@ -72,6 +72,7 @@ final class ReportHandler {
       }
     }
     lossMonitor.addStoredObjects(worker, message.storedObjects());
+    lossMonitor.addUnreachableReports(message.unreachableIds());
     applyOutputSizes(worker, message.outputSizes(), nowNanos);
     if (hasQueuedRecoveryWork) {
       // Many batches may have been queued, which must not all go to this worker.

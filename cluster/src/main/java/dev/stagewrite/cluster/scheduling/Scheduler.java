@@ -361,6 +361,7 @@ public final class Scheduler implements MessageEndpoint<WorkerMessage, Coordinat
             registration.instanceId(),
             sender,
             nowNanos);
+    worker.adopter = registration.adopter();
     for (Assignment assignment : registration.uploading()) {
       Delivery delivery = new Delivery(assignment, worker, 1, nowNanos);
       delivery.hasStarted = true;

@@ -7,6 +7,7 @@ import dev.stagewrite.cluster.messages.StageRetention;
 import dev.stagewrite.cluster.messages.WorkerVersions;
 import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.core.exchange.WorkerAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +40,12 @@ final class WorkerSession {
   /** Null if the worker neither serves nor reads exchange data on workers. */
   final @Nullable String instanceId;
 
+  /** Null if the worker serves no stored objects. */
+  @Nullable WorkerAddress adopter;
+
+  /** Whether it has yet to be told that another worker cannot reach its exchange port. */
+  boolean hasUnreachableReport;
+
   /** Every delivery that has not been reported or cancelled, by assignment id. */
   final Map<Long, Delivery> deliveries = new LinkedHashMap<>();
 
@@ -70,6 +77,7 @@ final class WorkerSession {
   private final List<Replacement> unsentReplacements = new ArrayList<>();
   private final List<StageRetention> unsentRetentions = new ArrayList<>();
   private @Nullable Set<String> unsentLostInstanceIds;
+  private @Nullable List<WorkerAddress> unsentAdopters;
   private long load;
   private double slowdown = 1;
 
@@ -261,6 +269,9 @@ final class WorkerSession {
       if (update.lostInstanceIds() != null) {
         unsentLostInstanceIds = update.lostInstanceIds();
       }
+      if (update.adopters() != null) {
+        unsentAdopters = update.adopters();
+      }
     }
   }
 
@@ -275,7 +286,7 @@ final class WorkerSession {
   }
 
   boolean hasLossUpdate() {
-    return unsentLostInstanceIds != null || !unsentReplacements.isEmpty();
+    return unsentLostInstanceIds != null || unsentAdopters != null || !unsentReplacements.isEmpty();
   }
 
   long countPendingRecoveries() {
@@ -293,9 +304,13 @@ final class WorkerSession {
             List.copyOf(unsentCancellations),
             endedPlans,
             hasLossUpdate()
-                ? new LossUpdate(unsentLostInstanceIds, List.copyOf(unsentReplacements))
+                ? new LossUpdate(
+                    unsentLostInstanceIds, List.copyOf(unsentReplacements), unsentAdopters)
                 : null,
-            List.copyOf(unsentRetentions)));
+            List.copyOf(unsentRetentions),
+            hasUnreachableReport ? true : null));
+    hasUnreachableReport = false;
+    unsentAdopters = null;
     unsentRetentions.clear();
     unsentLostInstanceIds = null;
     unsentReplacements.clear();

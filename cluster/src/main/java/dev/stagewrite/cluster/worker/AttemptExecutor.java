@@ -29,25 +29,30 @@ interface AttemptExecutor extends AutoCloseable {
       @Nullable Started started,
       WorkerMessage.@Nullable Computed computed,
       WorkerMessage.@Nullable Report report,
-      @Nullable Usage usage) {
+      @Nullable Usage usage,
+      @Nullable String unreachableId) {
     static Event of(WorkerMessage.InputSize inputSize) {
-      return new Event(inputSize, null, null, null, null);
+      return new Event(inputSize, null, null, null, null, null);
     }
 
     static Event of(Started started) {
-      return new Event(null, started, null, null, null);
+      return new Event(null, started, null, null, null, null);
     }
 
     static Event of(WorkerMessage.Computed computed) {
-      return new Event(null, null, computed, null, null);
+      return new Event(null, null, computed, null, null, null);
     }
 
     static Event of(WorkerMessage.Report report) {
-      return new Event(null, null, null, report, null);
+      return new Event(null, null, null, report, null, null);
     }
 
     static Event of(Usage usage) {
-      return new Event(null, null, null, null, usage);
+      return new Event(null, null, null, null, usage, null);
+    }
+
+    static Event ofUnreachableWorker(String instanceId) {
+      return new Event(null, null, null, null, null, instanceId);
     }
   }
 

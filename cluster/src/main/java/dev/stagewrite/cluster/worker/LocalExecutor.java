@@ -37,6 +37,9 @@ final class LocalExecutor implements AttemptExecutor {
   LocalExecutor(Environment environment, WorkerSettings settings, Consumer<Event> listener) {
     this.listener = listener;
     exchange = environment.exchange();
+    if (exchange.findSettings().isPresent()) {
+      exchange.setUnreachableListener(id -> listener.accept(Event.ofUnreachableWorker(id)));
+    }
     resources = WorkerResources.of(environment, settings);
     ThreadPools.scheduleRepeatedly(
         releaserThread, RELEASE_INTERVAL, () -> resources.runners().releaseIdleRunners(false));

@@ -15,6 +15,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.exchange.LossUpdate;
 import dev.stagewrite.core.exchange.Replacement;
+import dev.stagewrite.core.exchange.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -77,6 +78,7 @@ final class ProcessExecutor implements AttemptExecutor {
   private final Map<JobKey, Long> suspicionEndTicks = new HashMap<>();
   private final Deque<Replacement> replacements = new ArrayDeque<>();
   private @Nullable Set<String> lostInstanceIds;
+  private @Nullable List<WorkerAddress> adopters;
   private long currentTick;
   private boolean isClosed;
 
@@ -127,7 +129,7 @@ final class ProcessExecutor implements AttemptExecutor {
       if (lostInstanceIds != null) {
         process.sendMessage(
             CoordinatorMessage.ofLossUpdate(
-                new LossUpdate(lostInstanceIds, List.copyOf(replacements))));
+                new LossUpdate(lostInstanceIds, List.copyOf(replacements), adopters)));
       }
     }
 
@@ -182,6 +184,9 @@ final class ProcessExecutor implements AttemptExecutor {
   private void applyLossUpdate(LossUpdate update) {
     if (update.lostInstanceIds() != null) {
       lostInstanceIds = update.lostInstanceIds();
+    }
+    if (update.adopters() != null) {
+      adopters = update.adopters();
     }
     replacements.addAll(update.replacements());
     while (replacements.size() > REPLACEMENT_LIMIT) {

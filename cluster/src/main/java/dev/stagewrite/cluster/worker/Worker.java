@@ -11,6 +11,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
@@ -53,7 +54,7 @@ public final class Worker
 
   private final ScratchDirectory scratch;
   private final WorkerSettings settings;
-  private final @Nullable String instanceId;
+  private final @Nullable ExchangeSettings exchange;
   private final AttemptExecutor executor;
   private final ScheduledExecutorService senderThread =
       Executors.newSingleThreadScheduledExecutor(
@@ -70,6 +71,7 @@ public final class Worker
   private final List<WorkerMessage.Computed> unsentComputed = new ArrayList<>();
   private final Map<Assignment, WorkerMessage.Report> unsentReports = new LinkedHashMap<>();
   private final List<Location> unsentStoredObjects = new ArrayList<>();
+  private final Set<String> unsentUnreachableIds = new HashSet<>();
   private @Nullable StageRetentions retentions;
   private @Nullable Link activeLink;
   private long activeEpoch;
@@ -101,7 +103,7 @@ public final class Worker
   public Worker(Environment environment, WorkerSettings settings) {
     this(
         settings,
-        environment.exchange().findInstanceId().orElse(null),
+        environment.exchange().findSettings().orElse(null),
         (ownSettings, listener) -> new LocalExecutor(environment, ownSettings, listener));
   }
 
@@ -121,7 +123,7 @@ public final class Worker
       WorkerSettings settings, @Nullable ExchangeSettings exchange, Map<String, String> variables) {
     this(
         settings,
-        exchange == null ? null : exchange.address().instanceId(),
+        exchange,
         (ownSettings, listener) ->
             new ProcessExecutor(
                 ownSettings,
@@ -134,11 +136,11 @@ public final class Worker
 
   private Worker(
       WorkerSettings settings,
-      @Nullable String instanceId,
+      @Nullable ExchangeSettings exchange,
       BiFunction<WorkerSettings, Consumer<AttemptExecutor.Event>, AttemptExecutor>
           executorFactory) {
     this.settings = settings;
-    this.instanceId = instanceId;
+    this.exchange = exchange;
     try {
       scratch = new ScratchDirectory(settings.scratchRoot());
     } catch (StagewriteException e) {
@@ -255,7 +257,8 @@ public final class Worker
               message.cancelledIds(),
               message.endedPlans(),
               message.lossUpdate(),
-              List.of()));
+              List.of(),
+              null));
     } else {
       sendStandbyHeartbeat(link);
     }
@@ -318,6 +321,10 @@ public final class Worker
       addComputed(event.computed());
     } else if (event.report() != null) {
       addReport(event.report());
+    } else if (event.unreachableId() != null) {
+      synchronized (this) {
+        unsentUnreachableIds.add(event.unreachableId());
+      }
     }
   }
 
@@ -389,7 +396,9 @@ public final class Worker
                 List.copyOf(unsentReports.values()),
                 executor.getUsage().slotHolders(),
                 isDraining,
-                List.copyOf(unsentStoredObjects));
+                List.copyOf(unsentStoredObjects),
+                List.copyOf(unsentUnreachableIds));
+        unsentUnreachableIds.clear();
         unsentStoredObjects.clear();
         needsRegistration = false;
         unsentInputSizes.clear();
@@ -411,7 +420,8 @@ public final class Worker
         pending,
         uploading,
         new WorkerVersions(Job.SUPPORTED_FORMAT_VERSIONS, EngineVersion.COMPATIBLE_VERSIONS),
-        instanceId);
+        exchange == null ? null : exchange.address().instanceId(),
+        exchange == null || exchange.mode() != ExchangeMode.WORKERS ? null : exchange.address());
   }
 
   /** The connection to one coordinator. */

@@ -2,11 +2,11 @@ package dev.stagewrite.cluster.exchange;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.http.ExchangeServer;
 import dev.stagewrite.cluster.http.ServerSettings;
 import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.core.exchange.AdoptionRequest;
 import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeSettings;
@@ -214,23 +214,6 @@ class ExchangeServerTest {
     assertThat(requestCounter.getAsInt()).as("without the copy").isEqualTo(256);
   }
 
-  /** Expected to fail: workers share no copy of a stored object. */
-  @Test
-  void knownIssueEachWorkerReadsItsOwnRanges() {
-    int sizeBytes = 2 << 20;
-    Location location = Location.of(directory).resolve("stage/00/0");
-    localStore.putObject(location, Payload.of(new byte[sizeBytes]), WriteCondition.NONE);
-    ExchangeDirectory.Owner owner = new ExchangeDirectory.Owner(TABLE, "job", 0, 1);
-    for (int index = 0; index < 32; index++) {
-      RangeRead read = new RangeRead(location, index, 1, (position, data) -> {}, sizeBytes, owner);
-      ExchangeStorage.fromVariables(settings, Map.of("STAGEWRITE_TOKEN", TOKEN))
-          .readRanges(countingStore, List.of(read));
-    }
-
-    assertThatThrownBy(() -> assertThat(operations).hasSizeLessThanOrEqualTo(17))
-        .isInstanceOf(AssertionError.class);
-  }
-
   @Test
   void refusesUnsignedMalformedAndOversizedRequests() throws Exception {
     String file = ("/" + "0".repeat(32)).repeat(2);
@@ -247,6 +230,9 @@ class ExchangeServerTest {
       assertThat(requestStatus(path, path)).as(path).isEqualTo(400);
     }
     assertThat(requestStatus(range.repeat(300), range)).isEqualTo(414);
+    String adoption = AdoptionRequest.formatPath(new byte[] {1});
+    assertThat(requestStatus(adoption, range)).isEqualTo(403);
+    assertThat(requestStatus(adoption, adoption)).as("with another body").isEqualTo(400);
   }
 
   private int requestStatus(String path, String signedPath) throws Exception {

@@ -17,7 +17,9 @@ import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerDrain;
 import dev.stagewrite.cluster.worker.WorkerSettings;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.exchange.ExchangeDirectory;
 import dev.stagewrite.core.exchange.ExchangeMode;
 import dev.stagewrite.core.exchange.ExchangeStorage;
 import dev.stagewrite.core.exchange.LossUpdate;
@@ -32,6 +34,7 @@ import dev.stagewrite.plan.SizingSettings;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -41,6 +44,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +58,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -187,16 +192,70 @@ class WorkerExchangeTest {
     List<String> requests = new CopyOnWriteArrayList<>();
     beforeSecondStage =
         () -> {
-          // The last request of each check of a stage is for the worker's own marker.
-          ClusterFixture.waitUntil(
-              () -> workerRequests.stream().anyMatch(text -> text.startsWith("HEAD unreachable-")));
+          // The second deletion follows a whole pass over the stages.
+          servers.forEach(this::awaitDeletionOfUnknownStage);
+          servers.forEach(this::awaitDeletionOfUnknownStage);
           requests.addAll(workerRequests);
         };
 
     runJob();
 
-    assertThat(requests).isNotEmpty().doesNotContain("HEAD released");
+    assertThat(requests)
+        .isNotEmpty()
+        .doesNotContain("HEAD released")
+        .noneMatch(text -> text.contains("unreachable"));
     ClusterFixture.waitUntil(() -> listDisk(0).isEmpty() && listDisk(1).isEmpty());
+  }
+
+  private void awaitDeletionOfUnknownStage(ExchangeServer server) {
+    Path stage = server.getDirectory().getRoot().resolve("unknown");
+    try {
+      Path prepared = Files.createTempDirectory(directory, "stage");
+      Files.write(
+          prepared.resolve("stage.json"),
+          Json.encodeValue(
+              new ExchangeDirectory.Owner(cluster.getWarehouse().resolve("other"), "job", 0, 1)));
+      Files.move(prepared, stage);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ClusterFixture.waitUntil(() -> Files.notExists(stage));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedObjectsOfALostWorkerAreReadOnce(boolean isDrained) throws Exception {
+    WorkerServer connection = startWorker(ClusterFixture.TOKEN);
+    for (int index = 0; index < 3; index++) {
+      startWorker(ClusterFixture.TOKEN);
+    }
+    amountSql = isDrained ? "amount" : "amount + (random() * 9)::INT";
+    beforeSecondStage =
+        () -> {
+          beforeSecondStage = () -> {};
+          if (isDrained) {
+            drains.get(0).drainWorker(Duration.ofMinutes(1));
+          }
+          connection.close();
+          servers.get(0).close();
+          // The workers must also agree on the adopters, which a new term announces late.
+          for (ExchangeStorage storage : storages.subList(1, storages.size())) {
+            ClusterFixture.waitUntil(() -> storage.hasLostWorkers() && storage.hasAdopters());
+          }
+        };
+
+    runJob();
+
+    assertThat(
+            storedExchangeObjects.stream()
+                .map(
+                    object ->
+                        Collections.frequency(workerRequests, "READ_RANGE " + object.getName())))
+        .contains(1)
+        .allMatch(count -> count <= 1);
+    assertThat(workerRequests).noneMatch(text -> text.contains("unreachable"));
+    ClusterFixture.waitUntil(
+        () -> IntStream.range(1, servers.size()).allMatch(index -> listDisk(index).isEmpty()));
   }
 
   @Test

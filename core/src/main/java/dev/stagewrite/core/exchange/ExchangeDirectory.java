@@ -123,19 +123,25 @@ public final class ExchangeDirectory {
     }
     Path file = getFile(object.location());
     Path ownerFile = file.resolveSibling(OWNER_FILE);
+    // Readers ask for an adopted copy before it is complete.
+    Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
     try {
       if (!LocalFiles.exists(ownerFile)) {
         Files.createDirectories(requireNonNull(file.getParent()));
         Files.write(file.resolveSibling(LOCK_FILE), new byte[0]);
         Files.move(
-            Files.write(file, Json.encodeValue(owner)), ownerFile, StandardCopyOption.ATOMIC_MOVE);
+            Files.write(partialFile, Json.encodeValue(owner)),
+            ownerFile,
+            StandardCopyOption.ATOMIC_MOVE);
       }
       try (FileChannel channel =
-          FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+          FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
         writer.writeContent(channel);
       }
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
       appendObject(object);
     } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(partialFile);
       Files.deleteIfExists(file);
       throw e;
     }

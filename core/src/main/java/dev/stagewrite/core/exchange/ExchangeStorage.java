@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Parallelism;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,6 +89,8 @@ public final class ExchangeStorage {
   private final AtomicBoolean isFallingBack = new AtomicBoolean();
   private volatile boolean hasReceivedUpdate;
   private volatile Set<String> lostInstanceIds = Set.of();
+  private volatile List<WorkerAddress> adopters = List.of();
+  private volatile Consumer<String> unreachableListener = instanceId -> {};
 
   private ExchangeStorage(@Nullable Worker worker) {
     this.worker = worker;
@@ -256,7 +260,61 @@ public final class ExchangeStorage {
         lostInstanceIds = Set.copyOf(update.lostInstanceIds());
         worker.client().setLostWorkers(lostInstanceIds);
       }
+      if (update.adopters() != null) {
+        adopters = update.adopters();
+      }
     }
+  }
+
+  /** Sets the receiver of the instance id of each worker that this process finds unreachable. */
+  public void setUnreachableListener(Consumer<String> listener) {
+    unreachableListener = listener;
+  }
+
+  /** Returns whether the coordinator has named workers that serve stored objects. */
+  public boolean hasAdopters() {
+    return !adopters.isEmpty();
+  }
+
+  /** Starts one fetch of objects of {@code owner}. */
+  public AdoptedReads startAdoptedReads(ExchangeDirectory.Owner owner, Parallelism parallelism) {
+    return new AdoptedReads(
+        new AnnouncedAdopters(),
+        owner,
+        parallelism.limitTo(MINIMUM_FETCH_CONCURRENCY),
+        Sleeper.SYSTEM);
+  }
+
+  private final class AnnouncedAdopters implements AdoptedReads.Adopters {
+    /**
+     * An object has few long ranges. Without a loss, a small one is in the store because its stage
+     * is small too.
+     */
+    @Override
+    public boolean shouldAdopt(AdoptionRequest.Item object, long length) {
+      return hasAdopters()
+          && length < SEPARATE_RANGE_BYTES
+          && object.sizeBytes() > (hasLostWorkers() ? 0 : REPLICATED_LIMIT_BYTES)
+          && WorkerObject.findObject(object.location()).isEmpty();
+    }
+
+    @Override
+    public List<WorkerAddress> listAdopters() {
+      WorkerClient client = requireNonNull(worker).client();
+      return adopters.stream().filter(adopter -> !client.isLost(adopter)).toList();
+    }
+
+    @Override
+    public Optional<List<AdoptionRequest.Status>> requestAdoption(AdoptionRequest request) {
+      return requireNonNull(worker)
+          .client()
+          .requestAdoption(request, () -> reportUnreachable(request.adopter()));
+    }
+  }
+
+  private void reportUnreachable(WorkerAddress holder) {
+    LOGGER.warn("The exchange port of {}:{} is unreachable", holder.host(), holder.port());
+    unreachableListener.accept(holder.instanceId());
   }
 
   /**
@@ -278,9 +336,9 @@ public final class ExchangeStorage {
     return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
   }
 
-  /** Returns the id that the names of the objects on this worker's disk end with. */
-  public Optional<String> findInstanceId() {
-    return Optional.ofNullable(worker).map(own -> own.settings().address().instanceId());
+  /** Returns the settings of this process's worker. */
+  public Optional<ExchangeSettings> findSettings() {
+    return Optional.ofNullable(worker).map(Worker::settings);
   }
 
   /** Returns whether a worker that held objects of the running jobs has left. */
@@ -372,19 +430,7 @@ public final class ExchangeStorage {
     Location first = reads.get(0).location();
     WorkerAddress holder = WorkerObject.findObject(first).map(WorkerObject::holder).orElse(null);
     if (holder != null && worker != null && !holder.equals(worker.settings().address())) {
-      return worker
-          .client()
-          .readRanges(
-              holder,
-              reads,
-              () -> {
-                LOGGER.warn(
-                    "The exchange port of {}:{} is unreachable", holder.host(), holder.port());
-                store.putObject(
-                    getUnreachableMarker(ExchangeDirectory.getStagePrefix(first), holder),
-                    Payload.of(new byte[0]),
-                    WriteCondition.NONE);
-              });
+      return worker.client().readRanges(holder, reads, () -> reportUnreachable(holder));
     }
     Map<Location, String> lossCauses = new HashMap<>();
     for (RangeRead read : reads) {
@@ -441,12 +487,5 @@ public final class ExchangeStorage {
     } catch (IOException e) {
       return Optional.of(e.toString());
     }
-  }
-
-  /**
-   * Returns the key with which readers tell a worker, if it is alive, that they cannot reach it.
-   */
-  public static Location getUnreachableMarker(Location stagePrefix, WorkerAddress worker) {
-    return stagePrefix.resolve("unreachable-" + worker.instanceId());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Json;
 import dev.stagewrite.core.Parallelism;
 import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.StagewriteException;
@@ -22,6 +23,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -29,9 +31,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.IdleConnectionEvictor;
@@ -42,9 +48,12 @@ import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.io.HttpClientResponseHandler;
 import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
 import org.apache.hc.core5.pool.PoolReusePolicy;
 import org.apache.hc.core5.util.TimeValue;
@@ -91,7 +100,13 @@ final class WorkerClient {
 
   private record Peer(Semaphore permits, AtomicLong answeredAtNanos) {}
 
+  /** One try of a request. It sets {@code answeredAt} whenever the worker answers. */
+  private interface Call<T> {
+    T sendRequest(Duration timeout, AtomicLong answeredAt) throws IOException;
+  }
+
   private final String token;
+  private final LongSupplier nanoClock;
   private final CloseableHttpClient client;
   private final Duration initialTimeout;
   private final Semaphore permits = new Semaphore(MAXIMUM_REQUESTS);
@@ -103,7 +118,7 @@ final class WorkerClient {
   private volatile @Nullable ExtendedTimeout extendedTimeout;
   private final AtomicInteger peakWorkerCount = new AtomicInteger();
   private volatile Set<String> lostInstanceIds = Set.of();
-  private final Map<HttpGet, WorkerAddress> runningRequests = new ConcurrentHashMap<>();
+  private final Map<HttpUriRequestBase, WorkerAddress> runningRequests = new ConcurrentHashMap<>();
 
   private final Cache<WorkerAddress, Peer> peers =
       Caffeine.newBuilder().expireAfterAccess(BUSY_TIMEOUT).build();
@@ -111,11 +126,16 @@ final class WorkerClient {
       Caffeine.newBuilder().expireAfterWrite(LOSS_MEMORY).build();
 
   WorkerClient(String token, boolean usesTls, @Nullable Path trustedCertificates) {
-    this(token, usesTls, trustedCertificates, LOSS_TIMEOUT);
+    this(token, usesTls, trustedCertificates, LOSS_TIMEOUT, System::nanoTime);
   }
 
   WorkerClient(
-      String token, boolean usesTls, @Nullable Path trustedCertificates, Duration initialTimeout) {
+      String token,
+      boolean usesTls,
+      @Nullable Path trustedCertificates,
+      Duration initialTimeout,
+      LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.token = token;
     this.initialTimeout = initialTimeout;
     TlsSocketStrategy tls =
@@ -168,6 +188,11 @@ final class WorkerClient {
     return lostInstanceIds.contains(holder.instanceId());
   }
 
+  /** Returns whether a request to {@code holder} would fail at once. */
+  boolean isLost(WorkerAddress holder) {
+    return isDeclaredLost(holder) || losses.getIfPresent(holder) != null;
+  }
+
   /**
    * Delivers ranges of objects of {@code holder} with one request, and returns the cause of the
    * loss of each object that it could not read.
@@ -176,6 +201,51 @@ final class WorkerClient {
    */
   Map<Location, String> readRanges(
       WorkerAddress holder, List<RangeRead> reads, Runnable reportUnreachable) {
+    return callWorker(
+        holder,
+        reads.get(0).location(),
+        (timeout, answeredAt) -> requestRanges(holder, reads, timeout, answeredAt),
+        cause -> reads.stream().collect(Collectors.toMap(RangeRead::location, read -> cause)),
+        reportUnreachable);
+  }
+
+  /** Returns the status of each object of {@code request}; empty if its adopter is lost. */
+  Optional<List<AdoptionRequest.Status>> requestAdoption(
+      AdoptionRequest request, Runnable reportUnreachable) {
+    byte[] body = Json.encodeValue(request);
+    return callWorker(
+        request.adopter(),
+        AdoptionRequest.getCopyLocation(request.objects().get(0).location(), request.adopter()),
+        (timeout, answeredAt) -> {
+          HttpPost post = new HttpPost(AdoptionRequest.formatPath(body));
+          post.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
+          AdoptionRequest.Status[] statuses =
+              executeRequest(
+                  request.adopter(),
+                  post,
+                  timeout,
+                  response ->
+                      Json.MAPPER.readValue(
+                          response.getEntity().getContent(), AdoptionRequest.Status[].class));
+          answeredAt.set(nanoClock.getAsLong());
+          return Optional.of(List.of(statuses));
+        },
+        cause -> Optional.empty(),
+        reportUnreachable);
+  }
+
+  /**
+   * Repeats {@code call} until it succeeds or the worker is lost.
+   *
+   * @param probedLocation the object whose read shows that the worker has returned
+   * @param describeLoss returns the result for the cause of the worker's loss
+   */
+  private <T> T callWorker(
+      WorkerAddress holder,
+      Location probedLocation,
+      Call<T> call,
+      Function<String, T> describeLoss,
+      Runnable reportUnreachable) {
     Peer peer =
         requireNonNull(
             peers.get(
@@ -183,13 +253,20 @@ final class WorkerClient {
                 unused ->
                     new Peer(
                         new Semaphore(MAXIMUM_REQUESTS_PER_WORKER),
-                        new AtomicLong(System.nanoTime()))));
+                        new AtomicLong(nanoClock.getAsLong()))));
     return callWithPermit(
         peer.permits(),
         () ->
             callWithPermit(
                 permits,
-                () -> repeatRequest(holder, peer.answeredAtNanos(), reads, reportUnreachable)));
+                () ->
+                    repeatRequest(
+                        holder,
+                        peer.answeredAtNanos(),
+                        probedLocation,
+                        call,
+                        describeLoss,
+                        reportUnreachable)));
   }
 
   /** Returns how long a worker may be silent before its objects are lost. */
@@ -198,7 +275,7 @@ final class WorkerClient {
     Duration scaled =
         initialTimeout.plus(
             initialTimeout.multipliedBy(peakWorkerCount.get() / WORKERS_PER_TIMEOUT));
-    return extended != null && extended.endNanos() - System.nanoTime() > 0
+    return extended != null && extended.endNanos() - nanoClock.getAsLong() > 0
         ? Collections.max(List.of(extended.timeout(), scaled))
         : scaled;
   }
@@ -206,7 +283,7 @@ final class WorkerClient {
   private synchronized void extendTimeout(Duration expiredTimeout) {
     Duration timeout = Collections.min(List.of(expiredTimeout.multipliedBy(2), BUSY_TIMEOUT));
     if (timeout.compareTo(getLossTimeout()) >= 0) {
-      extendedTimeout = new ExtendedTimeout(timeout, System.nanoTime() + LOSS_MEMORY.toNanos());
+      extendedTimeout = new ExtendedTimeout(timeout, nanoClock.getAsLong() + LOSS_MEMORY.toNanos());
     }
   }
 
@@ -224,24 +301,26 @@ final class WorkerClient {
     }
   }
 
-  private Map<Location, String> repeatRequest(
+  private <T> T repeatRequest(
       WorkerAddress holder,
       AtomicLong answeredAt,
-      List<RangeRead> reads,
+      Location probedLocation,
+      Call<T> call,
+      Function<String, T> describeLoss,
       Runnable reportUnreachable) {
-    long startNanos = System.nanoTime();
+    long startNanos = nanoClock.getAsLong();
     while (true) {
       String cause =
           isDeclaredLost(holder) ? "its worker has left the cluster" : losses.getIfPresent(holder);
       if (cause != null) {
-        return reads.stream().collect(Collectors.toMap(RangeRead::location, read -> cause));
+        return describeLoss.apply(cause);
       }
       Duration timeout = getLossTimeout();
       try {
-        return requestRanges(holder, reads, timeout, answeredAt);
+        return call.sendRequest(timeout, answeredAt);
       } catch (IOException e) {
-        long elapsedNanos = System.nanoTime() - startNanos;
-        long silentNanos = Math.min(elapsedNanos, System.nanoTime() - answeredAt.get());
+        long elapsedNanos = nanoClock.getAsLong() - startNanos;
+        long silentNanos = Math.min(elapsedNanos, nanoClock.getAsLong() - answeredAt.get());
         if (isDeclaredLost(holder)) {
           continue;
         }
@@ -254,8 +333,7 @@ final class WorkerClient {
         if (!isLost) {
           Sleeper.SYSTEM.sleep(RETRY_DELAY);
         } else if (losses.asMap().put(holder, e.toString()) == null) {
-          Location location = reads.get(0).location();
-          probeExecutor.execute(() -> probeWorker(holder, location, timeout));
+          probeExecutor.execute(() -> probeWorker(holder, probedLocation, timeout));
           reportUnreachable.run();
         }
       }
@@ -304,15 +382,29 @@ final class WorkerClient {
                             read.offset(),
                             read.length()))
                 .toList());
-    HttpGet request = new HttpGet(path);
+    return executeRequest(
+        holder, new HttpGet(path), timeout, response -> readResponse(response, reads, answeredAt));
+  }
+
+  private <T> T executeRequest(
+      WorkerAddress holder,
+      HttpUriRequestBase request,
+      Duration timeout,
+      HttpClientResponseHandler<T> handler)
+      throws IOException {
     request.setConfig(RequestConfig.custom().setResponseTimeout(Timeout.of(timeout)).build());
-    request.addHeader("Authorization", ExchangeSignature.signPath(token, path));
+    request.addHeader("Authorization", ExchangeSignature.signPath(token, request.getPath()));
     runningRequests.put(request, holder);
     try {
       return client.execute(
           new HttpHost(holder.usesTls() ? "https" : "http", holder.host(), holder.port()),
           request,
-          response -> readResponse(response, reads, answeredAt));
+          response -> {
+            if (response.getCode() != 200) {
+              throw new IOException("the worker answered HTTP " + response.getCode());
+            }
+            return handler.handleResponse(response);
+          });
     } catch (IllegalStateException e) {
       // HttpClient reports a cancellation in this way while it leases the connection.
       if (request.isCancelled()) {
@@ -324,12 +416,9 @@ final class WorkerClient {
     }
   }
 
-  private static Map<Location, String> readResponse(
+  private Map<Location, String> readResponse(
       ClassicHttpResponse response, List<RangeRead> reads, AtomicLong answeredAt)
       throws IOException {
-    if (response.getCode() != 200) {
-      throw new IOException("the worker answered HTTP " + response.getCode());
-    }
     Header header = response.getFirstHeader(FileRange.MISSING_HEADER);
     List<String> missingIndexes =
         header == null ? List.of() : List.of(header.getValue().split(",", -1));
@@ -342,7 +431,7 @@ final class WorkerClient {
       } else {
         RangeSink sink =
             (position, data) -> {
-              answeredAt.set(System.nanoTime());
+              answeredAt.set(nanoClock.getAsLong());
               read.sink().write(position, data);
             };
         sink.copyStream(body, read.location(), read.offset(), read.length());

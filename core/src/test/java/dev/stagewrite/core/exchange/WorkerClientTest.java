@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,12 +26,19 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class WorkerClientTest {
   private static final int LOST = -1;
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Location OBJECT = Location.parse("s3://warehouse/table/stage/00/object");
 
   private final Parallelism parallelism =
       Parallelism.ofThreads(4 * WorkerClient.MAXIMUM_REQUESTS_PER_WORKER);
   private final CompletableFuture<Void> responseGate = new CompletableFuture<>();
   private final AtomicInteger requestCount = new AtomicInteger();
+  private final AtomicLong clock = new AtomicLong();
+  private final WorkerClient client = new WorkerClient("token", false, null, TIMEOUT, clock::get);
+
+  /** This many requests end without an answer, each after {@link #TIMEOUT} on the clock. */
+  private volatile int unansweredCount;
+
   private HttpServer server;
 
   @BeforeEach
@@ -47,65 +57,68 @@ class WorkerClientTest {
 
   @Test
   void timeoutDoublesOnlyAfterWorkerAnswersLate() {
-    Duration timeout = Duration.ofMillis(500);
-    WorkerClient client = new WorkerClient("token", false, null, timeout);
-
+    unansweredCount = 3;
     assertThat(readByte(client)).isEqualTo(LOST);
-    assertThat(client.getLossTimeout()).isEqualTo(timeout);
+    assertThat(Duration.ofNanos(clock.get())).isEqualTo(TIMEOUT.multipliedBy(3));
+    assertThat(client.getLossTimeout()).isEqualTo(TIMEOUT);
 
     responseGate.complete(null);
-    while (client.getLossTimeout().equals(timeout)) {
-      Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
-    }
-    assertThat(client.getLossTimeout()).isEqualTo(timeout.multipliedBy(2));
+    waitUntil(() -> !client.getLossTimeout().equals(TIMEOUT));
+    assertThat(client.getLossTimeout()).isEqualTo(TIMEOUT.multipliedBy(2));
     assertThat(readByte(client)).isEqualTo(7);
+
+    clock.addAndGet(Duration.ofMinutes(10).toNanos());
+    assertThat(client.getLossTimeout()).isEqualTo(TIMEOUT);
   }
 
   @Test
   void oneOfHundredsOfWorkersMayAnswerLate() {
-    WorkerClient client = new WorkerClient("token", false, null, Duration.ofMillis(100));
     client.expectWorkers(600);
-    assertThat(client.getLossTimeout()).isEqualTo(Duration.ofMillis(700));
-    // A stall of the test's machine must not expire the timeout.
-    client.expectWorkers(50_000);
-    Supplier<Integer> read = parallelism.startTask(() -> readByte(client));
-
-    waitForRequests(1);
-    Sleeper.SYSTEM.sleep(Duration.ofMillis(500));
+    assertThat(client.getLossTimeout()).isEqualTo(TIMEOUT.multipliedBy(7));
+    unansweredCount = 3;
     responseGate.complete(null);
 
-    assertThat(read.get()).isEqualTo(7);
-    assertThat(requestCount).hasValue(1);
+    assertThat(readByte(client)).isEqualTo(7);
   }
 
   @Test
-  void slowWorkerReceivesBoundedRequestCount() {
-    WorkerClient client = new WorkerClient("token", false, null, Duration.ofMinutes(1));
-    CompletableFuture<Void> reads =
-        CompletableFuture.runAsync(
-            () -> parallelism.forEachIndex(parallelism.limit(), index -> readByte(client)),
-            parallelism.executor());
+  void slowWorkerReceivesBoundedRequestCount() throws InterruptedException {
+    client.expectWorkers(50_000);
+    List<Thread> readers =
+        Stream.generate(() -> new Thread(() -> readByte(client)))
+            .limit(parallelism.limit())
+            .toList();
+    readers.forEach(Thread::start);
     waitForRequests(WorkerClient.MAXIMUM_REQUESTS_PER_WORKER);
-    Sleeper.SYSTEM.sleep(Duration.ofMillis(300));
+    // A reader that has sent its request is RUNNABLE, and one that lacks a permit is WAITING.
+    waitUntil(
+        () ->
+            requestCount.get()
+                    + readers.stream()
+                        .filter(reader -> reader.getState() == Thread.State.WAITING)
+                        .count()
+                >= readers.size());
     assertThat(requestCount).hasValue(WorkerClient.MAXIMUM_REQUESTS_PER_WORKER);
 
     responseGate.complete(null);
-    reads.join();
-    assertThat(requestCount).hasValue(parallelism.limit());
+    for (Thread reader : readers) {
+      reader.join();
+    }
+    assertThat(requestCount).hasValue(readers.size());
   }
 
   @Test
   void silentWorkerThatAcceptsConnectionsGetsAnotherRequest() {
-    WorkerClient client = new WorkerClient("token", false, null, Duration.ofSeconds(1));
-    Supplier<Integer> read = parallelism.startTask(() -> readByte(client));
-    waitForRequests(2);
+    unansweredCount = 2;
     responseGate.complete(null);
-    assertThat(read.get()).isEqualTo(7);
+    assertThat(readByte(client)).isEqualTo(7);
+    assertThat(requestCount).hasValue(3);
   }
 
   @Test
   void declaredLossAbortsRequestsUntilItIsWithdrawn() {
-    WorkerClient client = new WorkerClient("token", false, null, Duration.ofHours(1));
+    // No socket times out within the test's timeout.
+    client.expectWorkers(50_000);
     Supplier<Integer> read = parallelism.startTask(() -> readByte(client));
     waitForRequests(1);
     client.setLostWorkers(Set.of("1"));
@@ -119,7 +132,11 @@ class WorkerClientTest {
   }
 
   private void waitForRequests(int expectedCount) {
-    while (requestCount.get() < expectedCount) {
+    waitUntil(() -> requestCount.get() >= expectedCount);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
       Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
     }
   }
@@ -144,7 +161,11 @@ class WorkerClientTest {
   }
 
   private void serveRequest(HttpExchange exchange) throws IOException {
-    requestCount.incrementAndGet();
+    if (requestCount.incrementAndGet() <= unansweredCount) {
+      clock.addAndGet(TIMEOUT.toNanos());
+      exchange.close();
+      return;
+    }
     responseGate.join();
     try (exchange) {
       exchange.sendResponseHeaders(200, 1);
