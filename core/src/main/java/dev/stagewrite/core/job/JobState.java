@@ -79,6 +79,13 @@ public record JobState(
     return rights != null && user != null && !user.equals(rights.name());
   }
 
+  /** Returns whether both plans are known and differ, as those of two runs of one id do. */
+  public boolean hasOtherPlanThan(JobState other) {
+    return !planId.equals(other.planId)
+        && !planId.equals(StateReconciler.UNKNOWN)
+        && !other.planId.equals(StateReconciler.UNKNOWN);
+  }
+
   /** Returns the successor that records an intent. */
   public JobState toCommitting(PointerUpdate update) {
     return createSuccessor(Status.COMMITTING, update, null, null);

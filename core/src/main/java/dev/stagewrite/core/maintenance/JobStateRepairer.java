@@ -128,7 +128,9 @@ final class JobStateRepairer {
     states.forEach(
         (jobId, stored) -> {
           JobState state = stored.state();
-          if (state != null && StateReconciler.findExclusion(state, head).isPresent()) {
+          if (state != null
+              && StateReconciler.findExclusion(state, head).isPresent()
+              && head.findSnapshotOfJob(jobId).isEmpty()) {
             versions.put(jobId, requireNonNull(state.result()).version());
           }
         });
@@ -180,7 +182,12 @@ final class JobStateRepairer {
     for (Snapshot snapshot : head.metadata().snapshots()) {
       CommitResult result = CommitResult.of(snapshot);
       StoredState stored = statesWithoutSnapshot.remove(result.jobId());
-      JobState state = stored == null ? null : stored.state();
+      // A state that contradicts its job's snapshot is that of another copy of the table.
+      JobState state =
+          Optional.ofNullable(stored)
+              .map(StoredState::state)
+              .filter(found -> StateReconciler.findExclusion(found, head).isEmpty())
+              .orElse(null);
       if (state == null || state.result() == null) {
         JobState previous =
             state != null

@@ -3,8 +3,8 @@ package dev.stagewrite.core.maintenance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.job.CommitResult;
-import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.PointerHistory;
+import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.StoredObject;
@@ -99,12 +99,21 @@ final class PointerEvidence {
                   .flatMap(history::findHead)
                   .isEmpty());
     }
-    CommitResult result =
-        states.findState(CommitResult.of(snapshot).jobId()).map(JobState::result).orElse(null);
+    String jobId = CommitResult.of(snapshot).jobId();
     // Of two committers' metadata for one version, cleanup keeps only the winner's manifest list.
-    return result != null
-        && result.version() == snapshot.sequenceNumber()
-        && store.getObject(table.locateFile(snapshot.manifestListLocation())).isPresent();
+    // The metadata of a failed copy can have the id and version of a job that ran here later.
+    return states
+        .findState(jobId)
+        .filter(
+            state ->
+                state.result() != null
+                    && state.result().version() == snapshot.sequenceNumber()
+                    && store
+                        .getObject(table.locateFile(snapshot.manifestListLocation()))
+                        .isPresent()
+                    && !state.hasOtherPlanThan(
+                        new StateReconciler(table, jobId).rebuildOpenState(snapshot)))
+        .isPresent();
   }
 
   static Optional<String> parseValue(StoredObject pointer) {

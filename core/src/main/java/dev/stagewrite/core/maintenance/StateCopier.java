@@ -2,6 +2,8 @@ package dev.stagewrite.core.maintenance;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.StateReconciler;
@@ -60,7 +62,7 @@ record StateCopier(
             writeCopy.accept(copy, state.toCommitted(result, head.metadata().uuid()).toExpired());
           }
           if (targetStates.containsKey(jobId) && !state.equals(targetStates.get(jobId))) {
-            writeState(target.getLayout().getJobState(jobId), state, WriteCondition.NONE);
+            replaceState(jobId, state);
           } else if (result == null && !targetStates.containsKey(jobId)) {
             writeState(target.getLayout().getJobState(jobId), state, WriteCondition.IF_ABSENT);
           }
@@ -105,13 +107,28 @@ record StateCopier(
                 writeCopy.accept(copy, state);
                 String jobId = requireNonNull(state.result()).jobId();
                 if (targetStates.containsKey(jobId)) {
-                  writeState(
-                      target.getLayout().getJobState(jobId),
-                      state.withIntent(null),
-                      WriteCondition.NONE);
+                  replaceState(jobId, state.withIntent(null));
                 }
               });
     }
+  }
+
+  /** Refuses to replace the state of a job that the target has run itself under the same id. */
+  private void replaceState(String jobId, JobState state) {
+    JobState replaced = requireNonNull(targetStates.get(jobId));
+    boolean isReplaceable =
+        replaced.result() == null
+            ? state.result() == null
+            : replaced.planId().equals(state.planId())
+                || (state.result() != null && !replaced.hasOtherPlanThan(state));
+    if (!replaced.hasEnded() || !isReplaceable) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "Table %s changed during the copy: it has its own job '%s'",
+          target.getLocation(),
+          jobId);
+    }
+    writeState(target.getLayout().getJobState(jobId), state, WriteCondition.NONE);
   }
 
   private void forEachState(BiConsumer<String, JobState> action) {
