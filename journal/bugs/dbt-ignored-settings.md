@@ -11,3 +11,6 @@
 **Cost.** `on_schema_change=fail` plans the model and the table once more.
 
 **Test.** The tests `test_obeys_*` and `test_cross_database_macros`.
+
+**Two more,** from the known issues. `dbt.listagg` with `DISTINCT` and a limit put the keyword into a `FILTER`; it now removes NULLs from the finished list.
+`quoting: false` should lower-case a model's name, but that would move the model away from the table that its readers have, so such a name is refused (`test_refuses_unquoted_name_with_capitals`).

@@ -51,7 +51,14 @@ def hold_job(cluster, project, name, command, day):
 
 
 @contextmanager
-def block_commit(cluster, project, command, day, sql_prefix=b"INSERT INTO"):
+def block_commit(
+    cluster,
+    project,
+    command,
+    day,
+    sql_prefix=b"INSERT INTO",
+    should_block_staging=False,
+):
     """Start dbt behind a proxy, and yield it while its request to commit a statement is blocked."""
     coordinator_url = cluster.variables["STAGEWRITE_COORDINATORS"].split(",")[0]
     is_blocked, is_unblocked = threading.Event(), threading.Event()
@@ -59,7 +66,9 @@ def block_commit(cluster, project, command, day, sql_prefix=b"INSERT INTO"):
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            if b'"' + sql_prefix in body and b"shouldOnlyStage" not in body:
+            if b'"' + sql_prefix in body and (
+                should_block_staging or b"shouldOnlyStage" not in body
+            ):
                 is_blocked.set()
                 is_unblocked.wait()
             response = urllib3.request(
@@ -268,6 +277,8 @@ def test_cross_database_macros(project):
         "safe_cast('port', 'INTEGER')": None,
         "listagg('port', \"'-'\", 'order by port desc')": "RTM-HAM",
         "listagg('port', \"'-'\", 'order by port', 1)": "HAM",
+        "listagg('DISTINCT length(port)', \"'-'\", '', 2)": "3",
+        "listagg('distinct port', \"'-'\", 'order by port desc', 1)": "RTM",
     }
     source = "(SELECT DATE '2027-01-09' AS day, unnest(['HAM', 'RTM', NULL]) AS port)"
     items = ", ".join(
@@ -463,3 +474,37 @@ def test_job_id_appends_to_a_build_of_release_040(project):
         project.run_dbt("run --select days", day)
 
     assert project.read_rows("days") == [("1",), ("2",)]
+
+
+def test_abort_before_the_first_batch_fails_the_append(cluster, project):
+    project.write_model("days", JOB_MODEL)
+    command = "run --select days"
+    project.run_dbt(command, "1")
+    with hold_job(cluster, project, "days", command, "2") as (process, get_progress):
+        process.kill()
+    process.communicate(timeout=60)
+    key = get_progress().key
+    wait_until(lambda: get_progress().phase == "STAGED")
+
+    with block_commit(
+        cluster, project, command, "2", should_block_staging=True
+    ) as process:
+        cluster.create_client().abort_job(key.table, key.job_id)
+    output, _ = process.communicate(timeout=60)
+
+    assert process.returncode == 1, output
+    assert project.read_rows("days") == [("1",)]
+    project.run_dbt(command, "2")
+    assert project.read_rows("days") == [("1",), ("2",)]
+
+
+def test_refuses_unquoted_name_with_capitals(project):
+    settings = (project.directory / "dbt_project.yml").read_text()
+    project.write_file("dbt_project.yml", settings + "quoting: {identifier: false}\n")
+    project.write_model("m_lower", "SELECT 1 AS id")
+    project.write_model("m_Upper", "SELECT 1 AS id")
+
+    output = project.run_dbt("run --select m_*", expected_status=1)
+
+    assert "quoting is false for the identifier m_Upper" in output
+    assert project.read_rows("m_lower") == [(1,)]

@@ -21,7 +21,7 @@ from dbt.adapters.stagewrite.connections import (
     StagewriteConnectionManager,
     create_response,
 )
-from stagewrite import JobAbortedError, JobProgress, JobUndoneError, StatementResult
+from stagewrite import JobProgress, JobUndoneError, StatementResult
 
 _CATALOG_COLUMNS = [
     "table_database",
@@ -268,14 +268,12 @@ class StagewriteAdapter(SQLAdapter):
         scope = table + build_id
         state = None
         while state is None:
-            script_id = _format_script_id(job_id, scope)
-            # A rolled-back script id would refuse corrected SQL, and another user.
-            if self._get_script_phase(location, script_id) != "ROLLED_BACK":
-                state = self._run_once(
-                    sql,
-                    script_id,
-                    lambda _: check_build("Nothing was appended; repeat the model"),
-                )
+            state = self._run_once(
+                sql,
+                location,
+                _format_script_id(job_id, scope),
+                lambda _: check_build("Nothing was appended; repeat the model"),
+            )
             scope += " again"
         response = create_response(state)
         check_build(f"If its rows ({response}) follow that build, roll them back")
@@ -296,51 +294,54 @@ class StagewriteAdapter(SQLAdapter):
     @available
     def mark_build(self, sql: str, build_id: str) -> bool:
         """Run `sql` once for `build_id`. Return False if it was undone or aborted."""
+        location = self._explain_statement(sql)["table"]
         script_id = _format_script_id("dbt-build-mark", build_id)
-        return self._run_once(sql, script_id, is_cancelable=False) is not None
+        return self._run_once(sql, location, script_id, is_cancelable=False) is not None
 
     @available
     def confirm_build_mark(self, sql: str, build_id: str) -> bool:
         """Do `mark_build`, but only read a published mark, which may be another user's."""
-        phase = self._get_script_phase(
+        job = self._get_script_job(
             self._explain_statement(sql)["table"],
             _format_script_id("dbt-build-mark", build_id),
         )
-        if phase in ("COMMITTED", "ROLLED_BACK"):
-            return phase == "COMMITTED"
-        return bool(self.mark_build(sql, build_id))
-
-    def _get_script_phase(self, table_location: str, script_id: str) -> str:
-        """Return the phase of the job of a script's first statement."""
-        phase: str = self.connections.get_job_phase(table_location, f"{script_id}-1")
-        return phase
+        return job.phase == "COMMITTED" or bool(self.mark_build(sql, build_id))
 
     def _run_once(
         self,
         sql: str,
+        table_location: str,
         script_id: str,
         on_staged: Callable[[JobProgress], None] | None = None,
         is_cancelable: bool = True,
     ) -> StatementResult | None:
         """Return None if the job of an earlier run of `sql` was undone or aborted."""
-        phases: set[str] = set()
+        # Such a script id would refuse corrected SQL, and another user.
+        job = self._get_script_job(table_location, script_id)
+        if job.phase == "ROLLED_BACK" or (
+            job.failure is not None and job.failure.code == "JOB_ABORTED"
+        ):
+            return None
         try:
             state: StatementResult = self.connections.run_script(
                 sql,
                 script_id,
                 should_restart=True,
                 is_cancelable=is_cancelable,
-                on_job=lambda job: phases.add(job.phase),
                 on_staged=on_staged,
             )
         except DbtRuntimeError as error:
-            has_run = bool(phases & {"RUNNING", "COMMITTING", "STAGED"})
-            if isinstance(error.__cause__, JobUndoneError) or (
-                isinstance(error.__cause__, JobAbortedError) and not has_run
-            ):
+            if isinstance(error.__cause__, JobUndoneError):
                 return None
             raise
         return state
+
+    def _get_script_job(self, table_location: str, script_id: str) -> JobProgress:
+        """Return the job of a script's first statement."""
+        job: JobProgress = self.connections.get_job_progress(
+            table_location, f"{script_id}-1"
+        )
+        return job
 
     def _explain_statement(self, sql: str) -> dict[str, Any]:
         plan: dict[str, Any] = self.connections.run_script(f"EXPLAIN {sql}").explanation

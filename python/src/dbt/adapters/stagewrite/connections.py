@@ -101,11 +101,11 @@ class StagewriteConnectionManager(BaseConnectionManager):
                 if key != self.get_thread_identifier() and connection.state == "open"
             ]
 
-    def get_job_phase(self, table_location: str, job_id: str) -> str:
-        """Return the phase of any user's job; NOT_RUNNING if there is none."""
+    def get_job_progress(self, table_location: str, job_id: str) -> JobProgress:
+        """Return the progress of any user's job; its phase is NOT_RUNNING if there is none."""
         with self.exception_handler(job_id):
             client: stagewrite.Client = self.get_thread_connection().handle
-            return str(client.get_progress(table_location, job_id).phase)
+            return client.get_progress(table_location, job_id)
 
     def execute(
         self,
@@ -134,7 +134,6 @@ class StagewriteConnectionManager(BaseConnectionManager):
         incremental: Literal["AUTOMATIC"] | None = None,
         should_restart: bool = False,
         is_cancelable: bool = True,
-        on_job: Callable[[JobProgress], object] | None = None,
         on_staged: Callable[[JobProgress], object] | None = None,
     ) -> stagewrite.StatementResult:
         """Run `sql`. Each write is staged first, so that a killed dbt publishes nothing.
@@ -142,7 +141,6 @@ class StagewriteConnectionManager(BaseConnectionManager):
         Args:
             job_id: The default is new, and names dbt's invocation.
             is_cancelable: False for a statement that must also run after `cancel_open`.
-            on_job: Receives each progress of a write.
             on_staged: Raises to abort a write that is about to commit.
         """
         script_id = job_id or f"dbt-{get_invocation_id()}-{uuid.uuid4().hex}"
@@ -160,8 +158,6 @@ class StagewriteConnectionManager(BaseConnectionManager):
                 raise DbtDatabaseError("The statement was cancelled")
 
         def track_job(state: stagewrite.StatementResult) -> None:
-            if state.job is not None and on_job is not None:
-                on_job(state.job)
             if state.is_finished or not is_cancelled():
                 return
             if state.job is not None:

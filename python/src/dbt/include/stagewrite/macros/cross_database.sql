@@ -38,7 +38,9 @@
 
 {% macro stagewrite__listagg(measure, delimiter_text, order_by_clause, limit_num) -%}
   {%- if limit_num -%}
-    array_to_string(list_slice(list({{ measure }} {{ order_by_clause or "" }}) FILTER (({{ measure }}) IS NOT NULL), 1, {{ limit_num }}), {{ delimiter_text }})
+    list_aggregate(
+      list_slice(list_filter(list({{ measure }} {{ order_by_clause or "" }}), lambda dbt_item: dbt_item IS NOT NULL), 1, {{ limit_num }}),
+      'string_agg', {{ delimiter_text }})
   {%- else -%}
     string_agg({{ measure }}, {{ delimiter_text }} {{ order_by_clause or "" }})
   {%- endif -%}

@@ -1,12 +1,21 @@
 {# Each materialization publishes its rows by one statement, so readers never see a partial table. #}
 {% macro stagewrite_prepare_relation(type) %}
   {% do apply_grants(this, config.get("grants"), should_revoke=false) %}
+  {% do stagewrite_refuse_unquoted_capitals() %}
   {% if stagewrite_has_contract() %}{% do stagewrite_refuse_constraints() %}{% endif %}
   {{ run_hooks(pre_hooks, inside_transaction=false) }}
   {{ run_hooks(pre_hooks, inside_transaction=true) }}
   {% if config.get("sql_header") %}{% do run_query(config.get("sql_header")) %}{% endif %}
   {% if stagewrite_has_contract() %}{% do get_assert_columns_equivalent(sql) %}{% endif %}
   {{ return(this.incorporate(type=type)) }}
+{% endmacro %}
+
+{# Names are always quoted. Lower-casing one would move the model away from the table that its readers have. #}
+{% macro stagewrite_refuse_unquoted_capitals() %}
+  {% for part, name in [("schema", this.schema), ("identifier", this.identifier)] if not this.quote_policy.get_part(part) and name != name | lower %}
+    {% do exceptions.raise_compiler_error("quoting is false for the " ~ part ~ " " ~ name
+      ~ ", which has capitals. Set it to true to keep that name, or write the name in lower case") %}
+  {% endfor %}
 {% endmacro %}
 
 {% macro stagewrite_has_contract() %}
