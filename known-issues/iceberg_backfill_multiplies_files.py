@@ -1,6 +1,6 @@
 """A partitioned job of over 48 batches can write several times the promised files.
 
-Its Iceberg input follows the partitioning by date, except for a backfill that lies between
+Its Iceberg input follows the partitioning by text, except for a backfill that lies between
 the batches that PartitionLocality samples. Control: the backfill comes first.
 """
 
@@ -17,7 +17,7 @@ for index in range(FILE_COUNT):
     day = f"(range % {DAY_COUNT})::INT" if index in BACKFILL_INDEXES else next(days)
     write_parquet(
         directory / f"events/{min(index // 20, 2)}/{index:03}.parquet",
-        f"SELECT range AS id, DATE '2026-01-01' + {day} AS day FROM range(8000)",
+        f"SELECT range AS id, (DATE '2026-01-01' + {day})::VARCHAR AS day FROM range(8000)",
     )
 copy = ("run", "--sql", "FROM events", "--batch-size", 0)
 # Only the order of appends is defined.

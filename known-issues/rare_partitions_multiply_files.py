@@ -1,4 +1,4 @@
-"""The planner's sample misses the rare values of a computed partition column.
+"""The planner's sample misses the very rare values of a computed partition column.
 
 Control: the values are equally frequent.
 """
@@ -8,7 +8,7 @@ from support.scenario import IS_CONTROL, directory
 from support.tables import write_parquet
 
 FILE_COUNT = 8
-ROWS_PER_FILE = 10_000
+ROWS_PER_FILE = 200_000
 PARTITION_COUNT = 100
 
 for index in range(FILE_COUNT):
@@ -18,7 +18,7 @@ for index in range(FILE_COUNT):
     )
 region = f"hash(id, 1) % {PARTITION_COUNT}"
 if not IS_CONTROL:
-    region = f"CASE WHEN hash(id) % 20 > 0 THEN 0 ELSE {region} END"
+    region = f"CASE WHEN hash(id) % 2000 > 0 THEN 0 ELSE {region} END"
 result = run_checked(
     "run",
     "--table",

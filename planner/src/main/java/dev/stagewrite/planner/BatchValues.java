@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Representative values of one column in one batch, from partition values or footers.
  *
  * @param texts SQL literals of the values as text; seconds since the epoch for a temporal {@code
- *     range}
+ *     range}. Those of a range ascend
  * @param range null if the values are those of the files' partitions
  */
 record BatchValues(List<String> texts, @Nullable ValueRange range) {
@@ -63,6 +63,7 @@ record BatchValues(List<String> texts, @Nullable ValueRange range) {
                                   .multiply(
                                       BigDecimal.valueOf(
                                           index == 1 ? 1 : index * GOLDEN_RATIO % 1))))
+                  .sorted()
                   .map(value -> formatText(value.toPlainString()))
                   .toList(),
               range));
@@ -89,11 +90,16 @@ record BatchValues(List<String> texts, @Nullable ValueRange range) {
         && !Arrays.equals(lower, (byte[]) range.upper());
   }
 
+  static boolean isTemporal(Column column) {
+    String type = column.type().toString();
+    return type.equals("DATE") || type.startsWith("TIMESTAMP");
+  }
+
   /** Returns the SQL of the list of values, in the type of {@code column}. */
   String formatList(Column column) {
     String type = column.type().toString();
     String value = "item";
-    if (range != null && (type.equals("DATE") || type.startsWith("TIMESTAMP"))) {
+    if (range != null && isTemporal(column)) {
       value =
           type.contains("ZONE")
               ? "to_timestamp(item::DOUBLE)"

@@ -156,7 +156,10 @@ final class PartitionLocality {
             && bucketSources.isEmpty()
             && areOrdered(values.stream().map(batch -> batch.get(0)).toList()))
         || (values.stream().flatMap(List::stream).noneMatch(BatchValues::hasUnlistedStrings)
-            && hasFewFiles(lineage.formatQuery(formatPoints(input, lineage, values))));
+            && hasFewFiles(
+                lineage.formatQuery(formatPoints(input, lineage, values)),
+                /* arePointsOrdered= */ lineage.viewColumns().size() == 1
+                    && values.stream().allMatch(batch -> batch.get(0).range() != null)));
   }
 
   /** Consecutive batches show how many partitions neighbours share. The widest may lie between. */
@@ -173,7 +176,9 @@ final class PartitionLocality {
     for (Column column : input.allFiles().columns()) {
       // An Iceberg source would read its manifests again, and return no bounds of another type.
       if (columnNames.contains(column.name())
-          && (input.allFiles().fieldMapping() == null || column.type().isInteger())) {
+          && (input.allFiles().fieldMapping() == null
+              || column.type().isInteger()
+              || BatchValues.isTemporal(column))) {
         indexes.addAll(
             BatchOverlap.findWidestSplits(
                 splits, input.source().readIntegerRanges(column.name()), RUN_LENGTH));
@@ -236,17 +241,24 @@ final class PartitionLocality {
       items.add(
           "%1$s[1 + (%2$s %% len(%1$s))::BIGINT] AS %1$s".formatted(names.get(index), position));
     }
-    return "SELECT batch_index, %s FROM (SELECT *, unnest(range(point_count)) AS point_index FROM (VALUES %s) batches(batch_index, point_count, %s))"
+    return "SELECT batch_index, point_index, %s FROM (SELECT *, unnest(range(point_count)) AS point_index FROM (VALUES %s) batches(batch_index, point_count, %s))"
         .formatted(items, batches, String.join(", ", names));
   }
 
-  /** A batch most of whose points are in different partitions may have many more. */
-  private boolean hasFewFiles(String pointsSql) {
+  /**
+   * A batch most of whose points are in different partitions may have many more. So may one in
+   * which ordered points leave a partition and return to it, since its values are scattered.
+   */
+  private boolean hasFewFiles(String pointsSql, boolean arePointsOrdered) {
     String sql =
         """
-        WITH points AS (SELECT batch_index, hash(%s) AS partition_hash, hash(%s) AS bucket_hash FROM (%s))
+        WITH points AS (SELECT batch_index, point_index, hash(%s) AS partition_hash, hash(%s) AS bucket_hash FROM (%s))
         SELECT max(bucket_count) = 1 AND max(file_count) <= %s
           AND sum(file_count) <= %s * (count(*) + (SELECT count(DISTINCT partition_hash) FROM points))
+          AND NOT (%s AND EXISTS (
+            FROM points WINDOW neighbors AS (PARTITION BY batch_index ORDER BY point_index)
+            QUALIFY lag(partition_hash) OVER neighbors = lead(partition_hash) OVER neighbors
+              AND count(*) OVER (PARTITION BY batch_index, partition_hash) = 1))
         FROM (SELECT count(DISTINCT partition_hash) AS file_count, count(DISTINCT bucket_hash) AS bucket_count FROM points GROUP BY batch_index)
         """
             .formatted(
@@ -254,7 +266,8 @@ final class PartitionLocality {
                 formatArguments(bucketSources),
                 pointsSql,
                 BatchValues.POINT_COUNT / 2,
-                MAXIMUM_FILE_RATIO);
+                MAXIMUM_FILE_RATIO,
+                arePointsOrdered);
     try {
       return context.engine().query(sql, row -> row.getBoolean(1)).get(0);
     } catch (StagewriteException e) {

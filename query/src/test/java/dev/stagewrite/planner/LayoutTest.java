@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.input.InputFile;
@@ -82,6 +83,8 @@ class LayoutTest {
       FROM e | day(t),truncate(7, depot) | 2
       FROM e | truncate(100, k) | 2
       FROM e | bucket(5, v),bucket(2, text) | 2
+      SELECT v, if(hash(v) % 40 > 0, 0, hash(v, 1) % 100)::INT AS p FROM e | p | 2
+      SELECT v, if(v < 5000, 0, v // 1000) AS p FROM e | p | 1
       SELECT v % 16 AS p, NULL AS n, [] AS l FROM e | p | 2
       SELECT {'a': k * 0.01} AS s FROM e | truncate(250, s.a) | 2
       SELECT k * 0.01 AS d, text::UUID AS u, text::BLOB AS b, t FROM e | bucket(2,d),bucket(2,u),bucket(2,b),bucket(2,t) | 2
@@ -115,6 +118,39 @@ class LayoutTest {
           fixture.createRequest("FROM " + input).withPartitionBy(List.of(column));
       assertThat(runJob(request).stages()).hasSize(expectedStageCount);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DATE, 18, 2", "TIMESTAMP, 18, 2", "TIMESTAMP_NS, 18, 2", "DATE, 16, 1"})
+  void findsBackfillBetweenTheSampledRunsOfAnIcebergInput(
+      String type, int lastWideIndex, int expectedStageCount) {
+    String name = "days_" + type + lastWideIndex;
+    Location table = fixture.createRequest("SELECT 1").table();
+    // Only the order of appends is defined.
+    for (int[] range : new int[][] {{0, 16}, {16, 19}, {19, 54}}) {
+      String part = name + "_" + range[0];
+      for (int index = range[0]; index < range[1]; index++) {
+        fixture.addFile(
+            part,
+            index + ".parquet",
+            "SELECT (DATE '2026-01-01' + %s::INT)::%s AS t FROM range(54) r(v)"
+                .formatted(index >= 16 && index <= lastWideIndex ? "v" : index, type));
+      }
+      QueryRequest append =
+          QueryRequest.of(
+              part, table, "FROM " + part, fixture.createRequest("FROM " + part).inputs());
+      fixture.runJob(fixture.openJob(append.withMode(WriteMode.APPEND).withBatchSizeBytes(0L)), 1);
+    }
+    fixture.setInput(name, table);
+
+    Job job =
+        fixture.openJob(
+            fixture
+                .createRequest("FROM " + name)
+                .withPartitionBy(List.of("day(t)"))
+                .withBatchSizeBytes(0L));
+
+    assertThat(QueryPlan.of(job).stages()).hasSize(expectedStageCount);
   }
 
   @Test

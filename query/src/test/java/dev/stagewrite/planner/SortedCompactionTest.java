@@ -55,6 +55,8 @@ class SortedCompactionTest {
       'https://example.com/invoices/' || digest; k; ASC
       repeat('é', 70) || digest; k; DESC
       unhex(repeat('00', 20) || digest); k; ASC
+      if(id = 0, 'NaN'::DOUBLE, hash(digest)::DOUBLE - 9e18); k; ASC
+      {'v': if(id % 9 = 0, NULL, if(id = 1, 'NaN'::FLOAT, hash(digest)::FLOAT)), 'd': digest}; k.v; DESC
       """)
   void removesOverlapAndThenRewritesNothing(String keySql, String column, String direction)
       throws SQLException {

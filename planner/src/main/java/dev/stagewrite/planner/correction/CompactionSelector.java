@@ -74,6 +74,11 @@ record CompactionSelector(long targetSizeBytes, @Nullable SortBoundsReader sortB
                           ? splitCluster(cluster, sortBounds).stream()
                           : Stream.of(cluster))
               .toList();
+      // A manifest has no bounds of a column with a NaN.
+      case FLOAT, DOUBLE ->
+          partition.stream().anyMatch(base -> base.bounds().get(0).upper() == null)
+              ? splitCluster(partition, sortBounds)
+              : clusterByBounds(partition, sortType);
       default -> clusterByBounds(partition, sortType);
     };
   }

@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the range of a UUID, string or binary sort column from data files, because manifests and
- * footers omit or truncate it. The range of an unsorted file can be too narrow, so it must not be
- * used to skip rows.
+ * Reads the range of a UUID, floating-point, string or binary sort column from data files, because
+ * manifests and footers omit or truncate it. The range of an unsorted file can be too narrow, so it
+ * must not be used to skip rows.
  */
 final class SortBoundsReader implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SortBoundsReader.class);
@@ -98,9 +98,13 @@ final class SortBoundsReader implements AutoCloseable {
         ancestors.isEmpty() ? schema.findField(fieldId) : ancestors.get(ancestors.size() - 1);
     String value = FileStages.formatFieldPath(schema, fieldId);
     String hexFormat =
-        getType().typeId() == Type.TypeID.UUID
-            ? "replace(%s(%s)::VARCHAR, '-', '')"
-            : "hex(%s(%s))";
+        switch (getType().typeId()) {
+          case UUID -> "replace(%s(%s)::VARCHAR, '-', '')";
+          // The constant string keeps DuckDB from returning a short key as a BIGINT.
+          case FLOAT, DOUBLE ->
+              "hex(create_sort_key(%s(%s), 'ASC NULLS LAST', '', 'ASC NULLS LAST'))";
+          default -> "hex(%s(%s))";
+        };
     try (FetchedInput fetched =
         new InputFetcher(environment, ScratchDirectory.getDefaultRoot())
             .fetchInput(input.withFiles(parts), Set.of(column.name()))) {

@@ -8,19 +8,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ranges of the integer columns of an Iceberg table's files. Decoding a manifest's statistics
- * is most of the planning time of a large table, so every pass over them fills this. Thread-safe.
+ * The ranges of the integer, date and timestamp columns of an Iceberg table's files. Decoding a
+ * manifest's statistics is most of the planning time of a large table, so every pass over them
+ * fills this. Thread-safe.
  */
 final class IntegerBounds {
-  /** Limits the memory for 250,000 files to about 100 MB. */
-  private static final int MAXIMUM_COLUMN_COUNT = 16;
+  /** Limits the memory for 250,000 files to about 120 MB, together with the next. */
+  private static final int MAXIMUM_INTEGER_COLUMN_COUNT = 16;
+
+  private static final int MAXIMUM_TIME_COLUMN_COUNT = 4;
+
+  /** The seconds in one unit of a stored bound. */
+  private static final Map<TypeID, BigDecimal> TIME_UNITS =
+      Map.of(
+          TypeID.DATE, BigDecimal.valueOf(ValueRange.SECONDS_PER_DAY),
+          TypeID.TIMESTAMP, new BigDecimal("1e-6"),
+          TypeID.TIMESTAMP_NANO, new BigDecimal("1e-9"));
 
   private static final int WORDS_PER_COLUMN = 3;
   private static final long HAS_BOUNDS = 1;
@@ -34,15 +46,19 @@ final class IntegerBounds {
 
   private final Set<String> manifestPaths = ConcurrentHashMap.newKeySet();
 
-  /** Covers the first integer columns among {@code candidates}. */
+  /** Covers the first columns of each kind among {@code candidates}. */
   IntegerBounds(List<Types.NestedField> candidates) {
     columns =
-        candidates.stream()
-            .filter(
-                column ->
-                    column.type() instanceof Types.IntegerType
-                        || column.type() instanceof Types.LongType)
-            .limit(MAXIMUM_COLUMN_COUNT)
+        Stream.concat(
+                candidates.stream()
+                    .filter(
+                        column ->
+                            column.type() instanceof Types.IntegerType
+                                || column.type() instanceof Types.LongType)
+                    .limit(MAXIMUM_INTEGER_COLUMN_COUNT),
+                candidates.stream()
+                    .filter(column -> TIME_UNITS.containsKey(column.type().typeId()))
+                    .limit(MAXIMUM_TIME_COLUMN_COUNT))
             .toList();
   }
 
@@ -85,9 +101,10 @@ final class IntegerBounds {
       return ValueRange.UNKNOWN;
     }
     boolean hasBounds = (words[offset] & HAS_BOUNDS) != 0;
+    BigDecimal unit = TIME_UNITS.getOrDefault(column.type().typeId(), BigDecimal.ONE);
     return new ValueRange(
-        hasBounds ? BigDecimal.valueOf(words[offset + 1]) : null,
-        hasBounds ? BigDecimal.valueOf(words[offset + 2]) : null,
+        hasBounds ? BigDecimal.valueOf(words[offset + 1]).multiply(unit) : null,
+        hasBounds ? BigDecimal.valueOf(words[offset + 2]).multiply(unit) : null,
         (words[offset] & MAY_HAVE_NULL) != 0,
         (words[offset] & MAY_HAVE_VALUE) != 0);
   }
