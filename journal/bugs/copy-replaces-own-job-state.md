@@ -7,4 +7,4 @@
 - **Fix:** A state is replaced only by one of the same plan, or if neither is committed; any other is a conflict. An ended state never changes its plan, so the write needs no condition.
   The repair rebuilds a contradicting state from the snapshot.
 - **Option:** Repeating the first check misses a job that has the same version number in both tables.
-- **Test:** `TableCopierTest.keepsStateOfJobThatTargetCommitsAtAnyRequest` and `repairRebuildsStateOfAnotherCopyForJobThatTheTableHas`.
+- **Test:** `CopyRaceTest.keepsStateOfJobThatTargetCommitsAtAnyRequest` and `repairRebuildsStateOfAnotherCopyForJobThatTheTableHas`.
