@@ -97,15 +97,26 @@ public final class TableCopier {
                   .toAborted("it marks an unfinished copy"));
     }
     EvidenceValidator validator = new EvidenceValidator(source, Optional.of(head));
-    head = copySnapshots(head, targetStates, validator);
-    new PrefixLister(source).awaitFreshListings();
-    Map<String, JobState> states = readSourceStates(head);
+    Map<String, JobState> states;
+    List<String> skippedJobs;
+    while (true) {
+      head = copySnapshots(head, targetStates, validator);
+      new PrefixLister(source).awaitFreshListings();
+      states = readSourceStates(head);
+      skippedJobs = copyPlans(head, states);
+      TableHead newHead = source.loadHeadOfAnyLocation();
+      validator.validateTable();
+      // Cleanup may have deleted the plan of a version that has expired meanwhile.
+      if (head.metadata().snapshots().stream()
+          .allMatch(snapshot -> newHead.metadata().snapshot(snapshot.snapshotId()) != null)) {
+        break;
+      }
+      head = newHead;
+    }
     targetStates.putAll(
         JobStateMachine.findStates(
             target,
             states.keySet().stream().filter(jobId -> !targetStates.containsKey(jobId)).toList()));
-    validator.validateTable();
-    List<String> skippedJobs = copyPlans(head, states);
     String pointerValue =
         previous != null && isSameUpdate(previous, head.pointerValue())
             ? previous.pointerValue()

@@ -92,6 +92,7 @@ public final class VersionManager {
       Function<TableHead, Retention> getRetention, boolean isDryRun) {
     ExpiryReport report =
         applyChange(
+            loadCheckedHead(),
             isDryRun,
             head -> {
               Retention retention = getRetention.apply(head);
@@ -150,12 +151,13 @@ public final class VersionManager {
    *     {@code version}
    */
   public RollbackReport rollBack(long version, @Nullable Long baseVersion, boolean isDryRun) {
-    TableHead firstHead = table.loadHead();
+    TableHead firstHead = loadCheckedHead();
     long previousVersion =
         baseVersion == null || firstHead.getCurrentVersion() == version
             ? firstHead.getCurrentVersion()
             : baseVersion;
     return applyChange(
+        firstHead,
         isDryRun,
         head -> {
           Snapshot target = head.getSnapshot(version);
@@ -192,8 +194,10 @@ public final class VersionManager {
           "Tag name '%s' is invalid: expected 1 to 128 letters, digits, dots, hyphens or underscores, starting with a letter or digit, and not 'main'",
           name);
     }
-    long targetVersion = version != null ? version : table.loadHead().getCurrentVersion();
+    TableHead firstHead = loadCheckedHead();
+    long targetVersion = version != null ? version : firstHead.getCurrentVersion();
     return applyChange(
+        firstHead,
         isDryRun,
         head -> {
           long snapshotId = head.getSnapshot(targetVersion).snapshotId();
@@ -212,6 +216,7 @@ public final class VersionManager {
   /** Deletes a tag, after which its version can expire. */
   public TagReport deleteTag(String name, boolean isDryRun) {
     return applyChange(
+        loadCheckedHead(),
         isDryRun,
         head -> {
           SnapshotRef existing = head.metadata().ref(name);
@@ -257,12 +262,20 @@ public final class VersionManager {
         .toList();
   }
 
-  private <T> T applyChange(boolean isDryRun, Function<TableHead, Change<T>> planChange) {
+  private TableHead loadCheckedHead() {
+    Optional<TableHead> found = table.findHead();
+    new PointerHistory(table).checkHead(found);
+    return found.orElseThrow(table::describeAbsence);
+  }
+
+  /** Changes only the table of {@code firstHead}, whose successor can have the same versions. */
+  private <T> T applyChange(
+      TableHead firstHead, boolean isDryRun, Function<TableHead, Change<T>> planChange) {
     MountChecker.checkTable(table);
-    while (true) {
-      Optional<TableHead> found = table.findHead();
-      new PointerHistory(table).checkHead(found);
-      TableHead head = found.orElseThrow(table::describeAbsence);
+    for (TableHead head = firstHead; ; head = loadCheckedHead()) {
+      if (!head.metadata().uuid().equals(firstHead.metadata().uuid())) {
+        throw table.describeReplacement();
+      }
       Change<T> change = planChange.apply(head);
       Consumer<MetadataEditor> edit = change.edit();
       if (isDryRun) {

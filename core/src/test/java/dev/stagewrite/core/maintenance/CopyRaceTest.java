@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
+import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
@@ -115,6 +116,28 @@ class CopyRaceTest {
     JobState repaired = new JobStateMachine(openBackup(), "second").readState().state();
     assertThat(repaired.result()).isEqualTo(expected.result());
     assertThat(repaired.planId()).isEqualTo(expected.planId());
+  }
+
+  @Test
+  void copiesPlanOfEveryVersionWheneverSourceIsCleaned() {
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture = new TestTable();
+      fixture.commitJob("first", APPEND, "a");
+      fixture.commitJob("second", APPEND, "b");
+      Runnable cleanSource =
+          () -> {
+            new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+            new GarbageCollector(fixture.table).collectTable(false);
+          };
+
+      TableCopier.copyTable(
+          fixture.openHandle(TestTable.runAtStep(step, wasReached, cleanSource)), openBackup());
+
+      assertThat(openBackup().loadHead().metadata().snapshots())
+          .map(snapshot -> CommitResult.of(snapshot).jobId())
+          .allSatisfy(jobId -> assertThat(Job.load(openBackup(), jobId).getId()).isEqualTo(jobId));
+    }
   }
 
   /** Returns false if the id has already ended there. */

@@ -18,6 +18,7 @@ import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,46 @@ class ReplacedTableTest {
           new Committer(Job.load(fixture.table, "job")).commitJob();
           assertThat(fixture.readRows()).containsExactly("new");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rollback", "expire", "tag", "untag"})
+  void changeOfVersionsSparesNextTable(String command) {
+    Runnable createTable =
+        () -> {
+          fixture.commitJob("first", APPEND, "a");
+          new VersionManager(fixture.table).createTag("audit", null, false);
+          fixture.commitJob("second", APPEND, "b");
+          fixture.commitJob("third", APPEND, "c");
+        };
+    createTable.run();
+    AtomicReference<String> expectedPointer = new AtomicReference<>();
+    VersionManager paused =
+        new VersionManager(
+            fixture.openHandle(
+                (operation, location, request) -> {
+                  if (operation == Operation.PUT
+                      && location.equals(fixture.table.getLayout().getPointer())
+                      && expectedPointer.get() == null) {
+                    new TableDropper(fixture.table).dropTable(false);
+                    createTable.run();
+                    expectedPointer.set(fixture.table.loadHead().pointerValue());
+                  }
+                  return request.get();
+                }));
+
+    assertFailure(
+        () -> {
+          switch (command) {
+            case "rollback" -> paused.rollBack(1, false);
+            case "expire" -> paused.expireVersions(Duration.ZERO, 1, false);
+            case "tag" -> paused.createTag("invoiced", null, false);
+            default -> paused.deleteTag("audit", false);
+          }
+        },
+        ErrorCode.CONFLICT,
+        "was dropped");
+    assertThat(fixture.table.loadHead().pointerValue()).isEqualTo(expectedPointer.get());
   }
 
   @Test
