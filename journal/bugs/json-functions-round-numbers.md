@@ -29,7 +29,10 @@ So it is up to about four times. The marking must match every string to know whi
 **Missed at first.** That tester also found three routes without a guard. A cast of text to `JSON[]` parses it, and so does a cast of `JSON[]` to a list of structs.
 In `json_object(...)::JSON`, which the guard of a wildcard lookup also writes, DuckDB drops the cast and gives the call its location.
 
-**What remains** is `json_cast_rounds_numbers`: a cast of JSON to `VARIANT` or a fixed-size array, and the implicit cast of a struct with JSON, as in `json({'a': j})`.
-The plan has no types for the body of a lambda. There, a cast of JSON to a nested type, and a struct or list with JSON inside `to_json`, also round.
+**The last routes.** A cast to a fixed-size array is guarded like one to a list, and the implicit cast of a struct with JSON is written out. The plan has no types for a lambda, so there
+a cast, a dot and a subscript test `typeof` of their operand. A cast to `VARIANT` has no place for the text, and the parts of a struct in a lambda are unknown. Both fail on a number that a `DOUBLE` would round.
+A constructor took the guard of a cast in its operand for its own.
+
+[A native function](../json-number-guard-cost.md) has since replaced the regular expression.
 
 **Test.** The `json_functions` cases of `rewrites.txt`, `JsonNumberGuardTest`, and `AssignmentTest.mapOfTextGetsNumbersOfJsonValue`.

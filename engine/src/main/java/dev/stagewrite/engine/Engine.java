@@ -91,6 +91,7 @@ public final class Engine implements AutoCloseable {
             settings.spillLimitBytes(), directory.toFile().getUsableSpace() / 2);
     try {
       FractionFunction.registerFunctions(connection);
+      JsonNumberFunction.registerFunctions(connection);
       RangeFunction.registerFunctions(connection);
       // The calendar would otherwise follow the machine's locale. DuckDB drops the minutes of
       // UTC+05:30, but not those of GMT+05:30.

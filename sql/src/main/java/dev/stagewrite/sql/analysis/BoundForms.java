@@ -2,18 +2,23 @@ package dev.stagewrite.sql.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody.Compound;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.Cast;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Lambda;
+import dev.stagewrite.sql.syntax.SqlExpression.TypeName;
 import dev.stagewrite.sql.syntax.TextSpan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,6 +38,9 @@ public final class BoundForms {
   private final Map<Map.Entry<SqlExpression, List<String>>, Boolean> exclusions = new HashMap<>();
   private final IdentityHashMap<SqlExpression, Integer> scopeIndexes = new IdentityHashMap<>();
 
+  private final Map<TypeName, Optional<SqlType>> typesByName = new HashMap<>();
+  private boolean isIndexed;
+
   /** An expression, and the index of the innermost query that contains it. */
   private record Occurrence(SqlExpression expression, int scopeIndex) {}
 
@@ -42,16 +50,73 @@ public final class BoundForms {
 
   /**
    * Returns the bound expressions at the location of {@code expression}, innermost first. The outer
-   * ones are implicit casts. An expression over COLUMNS has a form for each column.
+   * ones are implicit casts. A redundant cast has only those. An expression over COLUMNS has a form
+   * for each column.
    */
   public List<BoundExpression> listForms(SqlExpression expression) {
-    if (formsBySpan.isEmpty()) {
+    indexForms();
+    return formsBySpan.getOrDefault(context.getSpan(expression), List.of());
+  }
+
+  /** Returns whether {@code expression} casts a cast to the type that it already has. */
+  public boolean isRepeatedCast(SqlExpression expression) {
+    return expression instanceof Cast outer
+        && outer.operand() instanceof Cast inner
+        && (outer.type().equals(inner.type())
+            || findType(outer)
+                .filter(type -> findType(inner).equals(Optional.of(type)))
+                .isPresent());
+  }
+
+  private Optional<SqlType> findType(Cast cast) {
+    return typesByName.computeIfAbsent(
+        cast.type(),
+        name ->
+            context
+                .withSql(
+                    "SELECT "
+                        + context.formatExpression(cast.withOperand(new ColumnReference("range")))
+                        + " FROM range(0)")
+                .getColumns()
+                .stream()
+                .findFirst()
+                .map(Column::type));
+  }
+
+  private void indexForms() {
+    if (!isIndexed) {
+      isIndexed = true;
       for (BoundExpression bound :
           context.getPlan().findExpressions(bound -> bound.span().isKnown())) {
         formsBySpan.computeIfAbsent(bound.span(), span -> new ArrayList<>()).add(bound);
       }
+      List<Cast> casts = context.findNodes(Cast.class);
+      for (int index = casts.size() - 1; index >= 0; index--) {
+        relocateOperand(casts.get(index));
+      }
     }
-    return formsBySpan.getOrDefault(context.getSpan(expression), List.of());
+  }
+
+  /** DuckDB drops a cast to its operand's own type, and gives the operand the cast's location. */
+  private void relocateOperand(Cast cast) {
+    List<BoundExpression> forms = formsBySpan.getOrDefault(context.getSpan(cast), List.of());
+    TextSpan operandSpan = context.getSpan(cast.operand());
+    if (forms.isEmpty() || !operandSpan.isKnown() || operandSpan.equals(context.getSpan(cast))) {
+      return;
+    }
+    BoundExpression innermost = forms.get(0);
+    if (innermost.isCast()
+        ? !formsBySpan.containsKey(operandSpan) && isRepeatedCast(cast)
+        : !innermost.form().name().isEmpty()
+            || innermost.form() instanceof BoundExpression.Construct) {
+      // The plan has a copy for each use of an alias, and for each column of COLUMNS.
+      Predicate<BoundExpression> isOperand =
+          bound -> innermost.isCast() ? bound.type().equals(innermost.type()) : !bound.isCast();
+      formsBySpan
+          .computeIfAbsent(operandSpan, span -> new ArrayList<>())
+          .addAll(forms.stream().filter(isOperand).toList());
+      forms.removeIf(isOperand);
+    }
   }
 
   /**

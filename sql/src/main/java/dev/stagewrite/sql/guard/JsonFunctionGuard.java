@@ -1,9 +1,14 @@
 package dev.stagewrite.sql.guard;
 
-import static dev.stagewrite.sql.guard.JsonMarkers.RESPELLED_NUMBER_PATTERN;
-import static dev.stagewrite.sql.guard.JsonMarkers.START_MARKER;
+import static dev.stagewrite.engine.JsonNumberFunction.MARK_LONG;
+import static dev.stagewrite.engine.JsonNumberFunction.MARK_RESPELLED;
+import static dev.stagewrite.engine.JsonNumberFunction.REFUSE_ROUNDED;
+import static dev.stagewrite.engine.JsonNumberFunction.START_MARKER;
+import static dev.stagewrite.sql.guard.JsonMarkers.formatMarkedDocument;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
+import dev.stagewrite.engine.JsonNumberFunction;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.sql.analysis.AnalysisContext;
@@ -16,6 +21,7 @@ import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.Cast;
+import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Lambda;
 import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Star;
@@ -24,6 +30,7 @@ import dev.stagewrite.sql.syntax.TableSource.TableFunction;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -43,22 +50,17 @@ public final class JsonFunctionGuard {
   /** The second operand of these is a path. */
   private static final String PATH_EDITORS = "json_(set|insert|replace|remove)";
 
-  private static final String EDITORS =
+  static final String EDITORS =
       "json|json_(pretty|merge_patch|deep_merge|strip_nulls)|" + NORMALIZERS + "|" + PATH_EDITORS;
 
   private static final String TRANSFORMS = "(json_transform|from_json)(_strict)?";
-  private static final String FRACTION_PATTERN = "-?\\d+[.eE][-+.\\deE]*";
-  private static final String LONG_NUMBER_PATTERN = "-?[\\d.]{17,}[-+\\deE]*";
+
+  /** Matches a document with a number that DuckDB may print in another way. */
   private static final Pattern RESPELLED_LITERAL_PATTERN =
-      Pattern.compile(RESPELLED_NUMBER_PATTERN);
+      Pattern.compile("(^|[:,\\[\\s])-?(\\d+\\.\\d*0([^\\d]|$)|[\\d.]{16}|[\\d.]+[eE]|0\\.0000)");
 
   /** The parameter of the Let that marks an operand. */
   private static final String OPERAND = Let.formatName(0) + "_json";
-
-  /** The text of an operand of the type JSON[], whose cast to JSON would print its numbers. */
-  private static final String LIST_DOCUMENT =
-      "concat('[', list_aggregate(list_transform(%1$s, lambda %1$s_item: coalesce(%1$s_item::VARCHAR, 'null')), 'string_agg', ','), ']')"
-          .formatted(OPERAND);
 
   private final QueryEditor editor;
 
@@ -67,15 +69,18 @@ public final class JsonFunctionGuard {
   }
 
   public static AnalysisContext rewriteQuery(AnalysisContext original) {
-    AnalysisContext context = convertAggregatedValues(original);
+    AnalysisContext context = rewriteLambdaCasts(convertAggregatedValues(original));
     JsonFunctionGuard guard = new JsonFunctionGuard(context);
     IdentityHashMap<SqlExpression, BoundExpression> forms =
         context
             .getBoundForms()
             .matchExpressions(
-                bound -> embedsJson(bound) || extractsText(bound) || isStructToJsonCast(bound));
-    IdentityHashMap<SqlExpression, @Nullable BoundExpression> targets = new IdentityHashMap<>();
-    forms.forEach((node, bound) -> targets.put(bound.isCast() ? node : skipCasts(node), bound));
+                bound ->
+                    embedsJson(bound)
+                        || transformsToText(bound)
+                        || (isExplicitCast(bound) && printsNumbers(bound)));
+    IdentityHashMap<SqlExpression, @Nullable BoundExpression> targets =
+        new IdentityHashMap<>(forms);
     boolean embedsJson = context.getPlan().hasExpression(JsonFunctionGuard::embedsJson);
     for (Call call : context.findNodes(Call.class)) {
       if (call.getName().matches(EDITORS) || (embedsJson && isJsonAggregate(call))) {
@@ -97,6 +102,38 @@ public final class JsonFunctionGuard {
   }
 
   /**
+   * Guards each cast in a lambda whose type is that of a cast of JSON in the plan, which does not
+   * locate it.
+   */
+  private static AnalysisContext rewriteLambdaCasts(AnalysisContext context) {
+    Set<BoundType> types =
+        context.getPlan().findExpressions(JsonFunctionGuard::printsNumbers).stream()
+            .map(BoundExpression::type)
+            .collect(toSet());
+    if (types.isEmpty()) {
+      return context;
+    }
+    IdentityHashMap<SqlExpression, BoundType> targets = new IdentityHashMap<>();
+    context.findNodes(Lambda.class).stream()
+        .filter(lambda -> lambda.hasKeyword() && !Let.isGenerated(lambda))
+        .flatMap(lambda -> lambda.findNodes(Cast.class).stream())
+        .forEach(
+            cast ->
+                context
+                    .withSql(
+                        "SELECT %s FROM range(0)"
+                            .formatted(
+                                context.formatExpression(
+                                    cast.withOperand(new ColumnReference("range")))))
+                    .tryBind()
+                    .findExpressions(bound -> bound.isCast() && types.contains(bound.type()))
+                    .forEach(bound -> targets.put(cast, bound.type())));
+    JsonFunctionGuard guard = new JsonFunctionGuard(context);
+    return guard.editor.rewriteEntries(
+        targets, (cast, type) -> guard.rewriteCast((Cast) cast, null, type));
+  }
+
+  /**
    * Returns the cast of {@code document} to {@code textMap}, whose values are text or JSON, for the
    * body of a Let, which this rule does not edit.
    */
@@ -104,18 +141,13 @@ public final class JsonFunctionGuard {
     String entry = OPERAND + "_entry";
     return "map_from_entries(list_transform(map_entries(CAST(%s AS %s)), lambda %s: struct_pack(key := %s, value := %s)))"
         .formatted(
-            formatMarkedDocument(document, FRACTION_PATTERN),
+            formatMarkedDocument(document, MARK_RESPELLED),
             textMap,
             entry,
             formatField(entry, 0),
             formatRestored(
                 formatField(entry, 1),
                 textMap.getChildren().get(1).type().equals(SqlType.VARCHAR)));
-  }
-
-  /** DuckDB drops a cast to the operand's own type, and gives the operand its location. */
-  private static SqlExpression skipCasts(SqlExpression node) {
-    return node instanceof Cast cast ? skipCasts(cast.operand()) : node;
   }
 
   /** Returns whether this rule has marked an operand of {@code call}. */
@@ -126,6 +158,8 @@ public final class JsonFunctionGuard {
   private static boolean isMarked(SqlExpression operand) {
     return Let.find(operand)
         .filter(let -> let.bindings().get(0).alias().equals(OPERAND))
+        // The Let of an extraction has another Let as its body, and returns no marker.
+        .filter(let -> Let.find(let.body()).isEmpty())
         .isPresent();
   }
 
@@ -139,7 +173,7 @@ public final class JsonFunctionGuard {
             "SELECT json_transform(range::VARCHAR, %s) FROM range(0)"
                 .formatted(Sql.quoteLiteral(structure.text())))
         .tryBind()
-        .findExpressions(JsonFunctionGuard::extractsText)
+        .findExpressions(JsonFunctionGuard::transformsToText)
         .stream()
         .findFirst();
   }
@@ -184,27 +218,42 @@ public final class JsonFunctionGuard {
     return bound.isCast() && !bound.span().equals(bound.getOperand(0).span());
   }
 
-  private static boolean isStructToJsonCast(BoundExpression bound) {
-    return isExplicitCast(bound)
+  static boolean isStructToJsonCast(BoundExpression bound) {
+    return bound.isCast()
         && isJson(bound.type())
         && !isJson(bound.getOperand(0).type())
         && containsJson(bound.getOperand(0).type());
   }
 
-  private static boolean extractsText(BoundExpression bound) {
-    return bound.type().containsType("VARCHAR")
-        && (bound.isCall(TRANSFORMS)
-            || (isExplicitCast(bound) && parsesJson(bound.getOperand(0).type(), bound.type())));
+  private static boolean transformsToText(BoundExpression bound) {
+    return bound.isCall(TRANSFORMS) && bound.type().containsType("VARCHAR");
+  }
+
+  /** Returns whether {@code bound} is a cast that takes the numbers of JSON from a DOUBLE. */
+  private static boolean printsNumbers(BoundExpression bound) {
+    if (!bound.isCast()) {
+      return false;
+    }
+    BoundType source = bound.getOperand(0).type();
+    return isStructToJsonCast(bound)
+        || (bound.type().containsType("VARIANT") && containsJson(source))
+        || (bound.type().containsType("VARCHAR") && parsesJson(source, bound.type()));
   }
 
   /** Returns whether the cast from {@code source} to {@code target} takes a document apart. */
   private static boolean parsesJson(BoundType source, BoundType target) {
-    if (isJsonList(source) && target.hasId("LIST")) {
+    if (isJsonList(source) && target.hasId("LIST", "ARRAY")) {
       return parsesJson(getElementType(source), getElementType(target));
     }
     return isJson(source)
-        ? target.hasId("STRUCT", "LIST", "MAP")
+        ? target.hasId("STRUCT", "LIST", "ARRAY", "MAP")
         : source.isText() && isJsonList(target);
+  }
+
+  /** Returns the text of a JSON[], whose cast to JSON would print its numbers. */
+  private static String formatListDocument(String list) {
+    return "concat('[', list_aggregate(list_transform(%1$s, lambda %2$s_item: coalesce(%2$s_item::VARCHAR, 'null')), 'string_agg', ','), ']')"
+        .formatted(list, OPERAND);
   }
 
   private static boolean isJsonList(BoundType type) {
@@ -214,19 +263,7 @@ public final class JsonFunctionGuard {
   /** {@code bound} is null if the rewrite does not depend on types, or if they are unknown. */
   private SqlExpression rewriteExpression(SqlExpression node, @Nullable BoundExpression bound) {
     if (node instanceof Cast cast && bound != null && bound.isCast()) {
-      if (!isJson(bound.type())) {
-        return rewriteExtraction(
-            cast.operand(),
-            isJsonList(bound.getOperand(0).type()) ? LIST_DOCUMENT : OPERAND,
-            cast.withOperand(createReference()),
-            bound.type());
-      }
-      return isMarked(cast.operand())
-          ? cast
-          : restoreResult(
-              cast.withOperand(
-                  bindOperand(cast.operand(), formatMarked(OPERAND, bound.getOperand(0).type()))),
-              /* isText= */ false);
+      return rewriteCast(cast, bound.getOperand(0).type(), bound.type());
     }
     if (!(node instanceof Call call)
         || isGuarded(call)
@@ -235,20 +272,20 @@ public final class JsonFunctionGuard {
     }
     String name = call.getName();
     if (name.matches(EDITORS)) {
-      String pattern = name.matches(NORMALIZERS) ? LONG_NUMBER_PATTERN : FRACTION_PATTERN;
+      JsonNumberFunction marker = name.matches(NORMALIZERS) ? MARK_LONG : MARK_RESPELLED;
       return markOperands(
           call,
           index ->
               (index == 1 && name.matches(PATH_EDITORS)) || isPlainLiteral(call.getOperand(index))
                   ? OPERAND
-                  : formatMarkedDocument(OPERAND, pattern));
+                  : formatMarkedDocument(OPERAND, marker));
     }
     if (isJsonAggregate(call)) {
       return markOperands(
           call,
           index ->
               index == getValueIndex(call)
-                  ? formatMarkedDocument(OPERAND, FRACTION_PATTERN)
+                  ? formatMarkedDocument(OPERAND, MARK_RESPELLED)
                   : OPERAND);
     }
     if (name.matches(TRANSFORMS) && bound != null && !isPlainLiteral(call.getOperand(0))) {
@@ -266,10 +303,39 @@ public final class JsonFunctionGuard {
             return OPERAND;
           }
           return bound == null
-              ? "CASE WHEN typeof(%1$s) = 'JSON' THEN cast_to_type(%2$s, %1$s) ELSE %1$s END"
-                  .formatted(OPERAND, JsonMarkers.addMarkers(OPERAND, FRACTION_PATTERN))
-              : formatMarked(OPERAND, bound.getOperand(index).type());
+              ? formatUntypedOperand(MARK_RESPELLED)
+              : formatMarked(OPERAND, bound.getOperand(index).type(), MARK_RESPELLED);
         });
+  }
+
+  /** {@code source} is null if it is unknown. */
+  private SqlExpression rewriteCast(Cast cast, @Nullable BoundType source, BoundType target) {
+    if (isJson(target) || target.containsType("VARIANT")) {
+      if (isMarked(cast.operand())) {
+        return cast;
+      }
+      JsonNumberFunction marker = isJson(target) ? MARK_RESPELLED : REFUSE_ROUNDED;
+      Cast marked =
+          cast.withOperand(
+              bindOperand(
+                  cast.operand(),
+                  source == null
+                      ? formatUntypedOperand(marker)
+                      : formatMarked(OPERAND, source, marker)));
+      return isJson(target) ? restoreResult(marked, /* isText= */ false) : marked;
+    }
+    String document;
+    if (source == null) {
+      document =
+          "(CASE WHEN typeof(%1$s) IN ('JSON', '%2$s') THEN %1$s::VARCHAR WHEN typeof(%1$s) = 'JSON[]' THEN %3$s END)"
+              .formatted(
+                  OPERAND,
+                  isJsonList(target) ? "VARCHAR" : "JSON",
+                  formatListDocument(OPERAND + "::JSON[]"));
+    } else {
+      document = isJsonList(source) ? formatListDocument(OPERAND) : OPERAND;
+    }
+    return rewriteExtraction(cast.operand(), document, cast.withOperand(createReference()), target);
   }
 
   private static boolean hasUnexpandedStar(SqlExpression operand) {
@@ -282,7 +348,7 @@ public final class JsonFunctionGuard {
   }
 
   private static SqlExpression createReference() {
-    return new SqlExpression.ColumnReference(OPERAND);
+    return new ColumnReference(OPERAND);
   }
 
   private SqlExpression bindOperand(SqlExpression operand, String body) {
@@ -308,34 +374,44 @@ public final class JsonFunctionGuard {
   }
 
   private static String formatRestored(String value, boolean isText) {
-    return "CASE WHEN contains(%1$s::VARCHAR, '%2$s') THEN %3$s%4$s ELSE %1$s END"
+    return "CASE WHEN contains(%1$s::VARCHAR, '%2$s') THEN coalesce(%3$s%4$s, %1$s) ELSE %1$s END"
         .formatted(value, START_MARKER, JsonMarkers.removeMarkers(value), isText ? "" : "::JSON");
   }
 
-  private static String formatMarkedDocument(String value, String numberPattern) {
-    return "CASE WHEN regexp_matches(%1$s::JSON::VARCHAR, '%2$s') THEN %3$s::JSON ELSE %1$s::JSON END"
-        .formatted(value, RESPELLED_NUMBER_PATTERN, JsonMarkers.addMarkers(value, numberPattern));
+  /**
+   * Marks {@link #OPERAND} if it is JSON. The parts of another type are unknown, so a number that
+   * would be rounded there fails the job.
+   */
+  private static String formatUntypedOperand(JsonNumberFunction marker) {
+    return """
+        CASE WHEN typeof(%1$s) = 'JSON' THEN cast_to_type(%2$s, %1$s) ELSE %3$s END"""
+        .formatted(
+            OPERAND,
+            formatMarkedDocument(OPERAND, marker),
+            JsonMarkers.formatCheckedStruct(OPERAND));
   }
 
   /** Marks the parts of {@code value} that have the type JSON. */
-  private static String formatMarked(String value, BoundType type) {
+  private static String formatMarked(String value, BoundType type, JsonNumberFunction marker) {
     if (!containsJson(type)) {
       return value;
     }
     String element = formatElementName(type);
     return switch (type.id()) {
-      case "VARCHAR" -> formatMarkedDocument(value, FRACTION_PATTERN);
+      case "VARCHAR" -> formatMarkedDocument(value, marker);
       case "LIST", "ARRAY" ->
           "list_transform(%s, lambda %s: %s)"
-              .formatted(value, element, formatMarked(element, getElementType(type)));
+              .formatted(value, element, formatMarked(element, getElementType(type), marker));
       case "MAP" ->
           "map_from_entries(list_transform(map_entries(%s), lambda %s: %s))"
-              .formatted(value, element, formatMarked(element, getElementType(type)));
+              .formatted(value, element, formatMarked(element, getElementType(type), marker));
       case "STRUCT", "TUPLE" ->
           formatStruct(
               value,
               type,
-              index -> formatMarked(formatField(value, index), type.children().get(index).type()));
+              index ->
+                  formatMarked(
+                      formatField(value, index), type.children().get(index).type(), marker));
       default -> value;
     };
   }
@@ -377,21 +453,19 @@ public final class JsonFunctionGuard {
    */
   private SqlExpression rewriteExtraction(
       SqlExpression operand, String document, SqlExpression extraction, BoundType type) {
-    String textParts =
-        "json_transform(%s, to_json(%s)::VARCHAR)"
-            .formatted(
-                JsonMarkers.addMarkers(document, FRACTION_PATTERN),
-                Sql.quoteLiteral(formatTextType(type)));
-    String textName = Let.formatName(2);
+    String markedName = Let.formatName(2);
+    String textName = Let.formatName(3);
     SqlExpression body =
         editor.createLet(
-            "CASE WHEN $1 IS NOT NULL AND regexp_matches(%s::VARCHAR, '%s') THEN invoke(lambda %s: %s, %s) ELSE $1 END"
+            """
+            invoke(lambda %1$s: CASE WHEN $1 IS NOT NULL AND %1$s IS NOT NULL
+              THEN invoke(lambda %2$s: %3$s, json_transform(%1$s, to_json(%4$s)::VARCHAR)) ELSE $1 END, %5$s)"""
                 .formatted(
-                    document,
-                    RESPELLED_NUMBER_PATTERN,
+                    markedName,
                     textName,
                     formatMerged("$1", textName, type),
-                    textParts),
+                    Sql.quoteLiteral(formatTextType(type)),
+                    JsonMarkers.addMarkers(document, MARK_RESPELLED)),
             extraction);
     return new Let(List.of(new Item(OPERAND, operand)), body).toCall();
   }
@@ -402,7 +476,7 @@ public final class JsonFunctionGuard {
       return "VARCHAR";
     }
     return switch (type.id()) {
-      case "LIST" -> formatTextType(getElementType(type)) + "[]";
+      case "LIST", "ARRAY" -> formatTextType(getElementType(type)) + "[]";
       case "MAP" ->
           "MAP(VARCHAR, %s)"
               .formatted(formatTextType(getElementType(type).children().get(1).type()));
@@ -426,6 +500,8 @@ public final class JsonFunctionGuard {
               ? formatRestored(marked, /* isText= */ true)
               : "coalesce(%s, %s)".formatted(formatRestored(marked, /* isText= */ false), value);
       case "LIST" -> formatMergedList(value, marked, type);
+      case "ARRAY" ->
+          "cast_to_type(%s, %s)".formatted(formatMergedList(value, marked, type), value);
       case "MAP" ->
           "map_from_entries(%s)"
               .formatted(
@@ -467,7 +543,7 @@ public final class JsonFunctionGuard {
     TableFunction function = (TableFunction) table.source();
     Call call = (Call) function.call();
     SqlExpression document =
-        bindOperand(call.getOperand(0), formatMarkedDocument(OPERAND, FRACTION_PATTERN));
+        bindOperand(call.getOperand(0), formatMarkedDocument(OPERAND, MARK_RESPELLED));
     String query =
         """
         SELECT * REPLACE (%s AS value, %s AS atom,

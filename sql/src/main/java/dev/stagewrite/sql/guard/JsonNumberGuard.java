@@ -1,7 +1,6 @@
 package dev.stagewrite.sql.guard;
 
-import static dev.stagewrite.sql.guard.JsonMarkers.RESPELLED_NUMBER_PATTERN;
-import static dev.stagewrite.sql.guard.JsonMarkers.START_MARKER;
+import static dev.stagewrite.engine.JsonNumberFunction.MARK_RESPELLED;
 import static dev.stagewrite.sql.guard.JsonMarkers.removeMarkers;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.BoundType;
 import dev.stagewrite.sql.rewrite.Let;
 import dev.stagewrite.sql.rewrite.QueryEditor;
+import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Call;
@@ -20,7 +20,6 @@ import dev.stagewrite.sql.syntax.SqlNode;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,17 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class JsonNumberGuard {
   private static final String TEXT_FUNCTIONS = "->>|json_extract_(string|path_text)";
   private static final String JSON_FUNCTIONS = "json_extract(_path)?|json_value";
-  private static final String NUMBER = "-?\\d[-+.\\deE]*";
-  private static final Pattern LAST_KEY_PATTERN =
-      Pattern.compile("(?:\\$.*\\.|/(?:.*/)?)?(\"?)(?<key>[A-Za-z_]\\w*)\\1");
-
   private static final Pattern PATH_STEPS_PATTERN = Pattern.compile("(\\.\\w+|\\[\\d{1,9}])+");
 
-  private static final String MARKED_DOCUMENT = JsonMarkers.addMarkers("$1", NUMBER);
-
-  /** Much faster than {@link #MARKED_DOCUMENT}. A quote inside a string follows a backslash. */
-  private static final String QUOTED_KEY_DOCUMENT =
-      "regexp_replace($1::JSON::VARCHAR, '(\"%s\"\\s*:\\s*)(%s)', '\\1\"\\2\"', 'g')";
+  /** The parameter of the Let that marks the document of a lookup of several values. */
+  private static final String DOCUMENT = Let.formatName(0) + "_document";
 
   private JsonNumberGuard() {}
 
@@ -65,7 +57,9 @@ public final class JsonNumberGuard {
     }
   }
 
-  public static AnalysisContext rewriteQuery(AnalysisContext context) {
+  public static AnalysisContext rewriteQuery(AnalysisContext original) {
+    AnalysisContext context =
+        JsonSubscriptGuard.rewriteQuery(JsonStructGuard.rewriteQuery(original));
     QueryEditor editor = new QueryEditor(context);
     IdentityHashMap<SqlExpression, Lookup> lookups = new IdentityHashMap<>();
     context
@@ -100,10 +94,7 @@ public final class JsonNumberGuard {
       if (call.isCall("invoke") && hasMarker(call.getOperand(0))) {
         call.listOperands().forEach(lookups::remove);
       }
-      if (!call.arguments().isEmpty()
-          && call.getOperand(0) instanceof Call document
-          && document.isCall("replace")
-          && hasMarker(document)) {
+      if (!call.arguments().isEmpty() && isMarkedDocument(call.getOperand(0))) {
         lookups.remove(call);
       }
     }
@@ -147,7 +138,12 @@ public final class JsonNumberGuard {
   }
 
   private static boolean hasMarker(SqlExpression node) {
-    return node.hasNode(Literal.class, literal -> literal.text().contains(START_MARKER));
+    return node.hasNode(Call.class, call -> call.isCall(MARK_RESPELLED.getSqlName()));
+  }
+
+  private static boolean isMarkedDocument(SqlExpression node) {
+    return (node instanceof Call call && call.isCall(MARK_RESPELLED.getSqlName()))
+        || Let.find(node).filter(let -> let.bindings().get(0).alias().equals(DOCUMENT)).isPresent();
   }
 
   /** Returns the lookup of a column's field that {@code node} guards, which a scan may evaluate. */
@@ -216,11 +212,10 @@ public final class JsonNumberGuard {
     String function =
         lookup.function.matches(TEXT_FUNCTIONS) ? "json_extract_string" : lookup.function;
     String cast = lookup.isText ? "" : "::JSON";
-    String markedLookup = function + "(" + MARKED_DOCUMENT + ", $2)";
     if (lookup.isList) {
       String exactList =
-          "list_transform(%s, lambda stagewrite_item: %s%s)"
-              .formatted(markedLookup, removeMarkers("stagewrite_item"), cast);
+          "list_transform(%s($3, $2), lambda stagewrite_item: coalesce(%s%s, stagewrite_item))"
+              .formatted(function, removeMarkers("stagewrite_item"), cast);
       // A list of paths must stay a constant, and a computed one is none inside a lambda.
       return editor.createExpression(
           document instanceof ColumnReference && isLiteralPath(path)
@@ -228,27 +223,22 @@ public final class JsonNumberGuard {
                   .formatted(exactList, function)
               : exactList,
           document,
-          path);
+          path,
+          new Let(
+                  List.of(new Item(DOCUMENT, document)),
+                  editor.createExpression(
+                      JsonMarkers.formatMarkedDocument(DOCUMENT, MARK_RESPELLED)))
+              .toCall());
     }
-    Matcher key = LAST_KEY_PATTERN.matcher(path instanceof Literal literal ? literal.text() : "");
-    String keyBranch =
-        key.matches()
-            ? "WHEN left($3::VARCHAR, 1) NOT IN ('[', '{') THEN json_extract_string(%s, $2)%s"
-                .formatted(QUOTED_KEY_DOCUMENT.formatted(key.group("key"), NUMBER), cast)
-            : "";
     String call = function + "($1, $2)";
+    // The lookup has validated text, so only another type needs the cast.
+    String marked =
+        JsonMarkers.addMarkers(
+            lookup.bound == null || lookup.bound.getOperand(0).isCast() ? "$1::JSON" : "$1",
+            MARK_RESPELLED);
     String body =
-        """
-        CASE WHEN $3 IS NULL OR NOT regexp_matches($3::VARCHAR, '^(-?\\d+[.e]|[\\[{])') THEN $3
-          WHEN NOT regexp_matches(%s, '%s') THEN $3 %s ELSE %s%s END"""
-            .formatted(
-                lookup.bound == null || lookup.bound.getOperand(0).isCast()
-                    ? "$1::JSON::VARCHAR"
-                    : "$1::VARCHAR",
-                RESPELLED_NUMBER_PATTERN,
-                keyBranch,
-                removeMarkers(markedLookup),
-                cast);
+        "CASE WHEN regexp_matches($3::VARCHAR, '^(-?\\d+[.e]|[\\[{])') THEN coalesce(%s%s, $3) ELSE $3 END"
+            .formatted(removeMarkers("%s(%s, $2)".formatted(function, marked)), cast);
     if (document instanceof ColumnReference && path instanceof Literal) {
       return editor.createLet(body, document, path, editor.createExpression(call, document, path));
     }

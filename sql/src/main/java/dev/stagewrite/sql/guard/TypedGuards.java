@@ -11,6 +11,7 @@ import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import dev.stagewrite.sql.syntax.SqlExpression.Cast;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Literal;
+import dev.stagewrite.sql.syntax.SqlExpression.Star;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,7 @@ public final class TypedGuards {
   private static final Pattern EXPONENT_PATTERN = Pattern.compile("\\d[eE]");
 
   /** DuckDB drops the minutes of UTC+05:30, but not those of GMT+05:30. */
-  private static final String OFFSET_TEMPLATE =
+  public static final String OFFSET_TEMPLATE =
       "replace(replace($1, 'UTC+', 'GMT+'), 'UTC-', 'GMT-')";
 
   /** The result is right for every type to which an interval can be added. */
@@ -60,7 +61,10 @@ public final class TypedGuards {
     IdentityHashMap<SqlExpression, BoundExpression> defects =
         context.getBoundForms().matchExpressions(isDefective);
     for (SqlExpression node : context.findNodes(SqlExpression.class)) {
-      if (isFolded(context, node) && !defects.containsKey(node) && mayHideDefect.test(node)) {
+      if (isFolded(context, node)
+          && !defects.containsKey(node)
+          && mayHideDefect.test(node)
+          && !context.getBoundForms().isRepeatedCast(node)) {
         bindConstant(context, node)
             .filter(isDefective)
             .ifPresent(bound -> defects.put(node, bound));
@@ -232,8 +236,22 @@ public final class TypedGuards {
             return editor.wrapOperand(call, call.getOperand(0), OFFSET_TEMPLATE);
           }
           BoundExpression bound = defects.get(original);
+          if (bound != null && isImplicitCast(context, original, bound)) {
+            return editor.matchesTemplate(OFFSET_TEMPLATE, node)
+                ? node
+                : editor.createExpression(OFFSET_TEMPLATE, node);
+          }
           return bound == null ? node : rewriteOffset(editor, node, bound);
         });
+  }
+
+  /** Returns whether {@code bound} converts the text that this occurrence of {@code node} has. */
+  private static boolean isImplicitCast(
+      AnalysisContext context, SqlExpression node, BoundExpression bound) {
+    return bound.isCast()
+        && !(node instanceof Literal || node instanceof Star)
+        && !(node instanceof Cast cast && !isTextCast(cast))
+        && context.getBoundForms().listForms(node).contains(bound);
   }
 
   /** Returns the index of the operand that can name a time zone, or -1. */
