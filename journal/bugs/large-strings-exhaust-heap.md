@@ -13,5 +13,7 @@ The partitioner still compares whole values.
 
 **Test.** `LargeStringTest`. Its three jobs, on an equivalent input, exited with 137 on the build before the fix.
 
-**Open.** One value is still copied whole, several times. Before the fix, a heap of 384 MB wrote strings of 22 MB, and exchanged but could not write those of 50 MB. Pages and blocks
-would have to be built outside the heap, which was not tried. `known-issues/huge_string_exhausts_heap.py` shows it.
+**One huge value** is still copied whole, several times. A heap of 256 MB wrote single random strings of 20 to 63 MB, and was exhausted by one of 128 MB. So a row above a quarter of the heap
+now fails the job with its size and the setting (`LargeStringTest.refusesRowAboveQuarterOfHeap`).
+
+**Open.** Several slots that each hold a row near that limit can still exhaust the heap. Pages and blocks would have to be built outside it, which was not tried.

@@ -14,4 +14,5 @@ An input of long rows is now sampled on one core.
 
 **Test.** `SampleMemoryTest`, and `TextFidelityTest.mapOfMapsStaysJson`.
 
-**Still open.** On 32 cores, the six rows of 28 MB are planned within 2 GB, but the batches that read them exhaust the heap (4 of 4 runs). The job passes with 8 GB (one run).
+**The batches.** On 32 cores and 2 GB, the batches that read the six rows of 28 MB still exhausted the heap. A reader whose buffer passes a sixteenth of a core's heap now takes a
+`LargeRowPermit`, of which a process has one for each 512 MB. Test: `LargeStringTest.readsLongCsvRowsInConcurrentBatches`.

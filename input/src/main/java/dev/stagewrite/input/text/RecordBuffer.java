@@ -44,6 +44,7 @@ public final class RecordBuffer implements AutoCloseable {
     if (offset == 0 && hasByteOrderMark(0)) {
       advanceTo(BYTE_ORDER_MARK_LENGTH);
     }
+    file.addReader();
   }
 
   /** Returns whether the window has UTF-8's byte order mark at {@code index}. */
@@ -82,7 +83,7 @@ public final class RecordBuffer implements AutoCloseable {
       throw file.createFailure(
           baseOffset, "the row passes the limit of " + MAXIMUM_RECORD_BYTES + " bytes");
     }
-    file.checkRecordSize(limit);
+    file.reserveRecord(limit);
     byte[] previous = bytes;
     bytes = limit == bytes.length ? new byte[2 * limit] : bytes;
     System.arraycopy(previous, recordStart, bytes, 0, limit);
@@ -131,6 +132,7 @@ public final class RecordBuffer implements AutoCloseable {
 
   @Override
   public void close() {
+    file.removeReader();
     try {
       content.close();
     } catch (IOException e) {

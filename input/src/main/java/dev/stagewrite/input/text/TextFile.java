@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.engine.LargeRowPermit;
 import dev.stagewrite.input.InputFile;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -36,6 +37,10 @@ public final class TextFile {
   private final TextOptions options;
   private final byte[] storedHead;
 
+  /** The open readers share it, because one thread runs them all. */
+  private final LargeRowPermit permit = new LargeRowPermit();
+
+  private int readerCount;
   private int recordLimitBytes = Integer.MAX_VALUE;
 
   /** Reports a record above the size of {@link #setRecordLimitBytes}, which may be valid. */
@@ -58,9 +63,21 @@ public final class TextFile {
     recordLimitBytes = sizeBytes;
   }
 
-  void checkRecordSize(int sizeBytes) {
+  /** Waits until the heap has room for a record of more than {@code sizeBytes}. */
+  void reserveRecord(int sizeBytes) {
     if (sizeBytes >= recordLimitBytes) {
       throw new LongRecordException();
+    }
+    permit.acquireIfLarge(2L * sizeBytes);
+  }
+
+  void addReader() {
+    readerCount++;
+  }
+
+  void removeReader() {
+    if (--readerCount == 0) {
+      permit.close();
     }
   }
 

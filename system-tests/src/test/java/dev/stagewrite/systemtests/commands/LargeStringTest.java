@@ -1,5 +1,6 @@
 package dev.stagewrite.systemtests.commands;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +8,7 @@ import dev.stagewrite.cli.demo.Workload;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,13 +57,45 @@ class LargeStringTest {
     assertThat(countRows("exchanged", "digest = md5(" + TEXT_SQL + ")")).isEqualTo(4096);
   }
 
+  @Test
+  void refusesRowAboveQuarterOfHeap() throws Exception {
+    Installation.Outcome outcome =
+        runCommand(
+            "--table huge",
+            "SELECT repeat('x', 128000000 + event_id) AS text FROM events WHERE event_id = 1");
+
+    assertThat(outcome.exitCode()).as(outcome.errors()).isEqualTo(7);
+    assertThat(outcome.errors()).contains("a quarter of the heap");
+  }
+
+  @Test
+  void readsLongCsvRowsInConcurrentBatches(@TempDir Path directory) throws Exception {
+    Path feed = directory.resolve("feed.csv");
+    Files.writeString(feed, "id,a,b,c,d,e,f,g,h,i,j,k,l,m,n\n");
+    for (int id = 0; id < 6; id++) {
+      Files.writeString(feed, id + ("," + "x".repeat(2_000_000)).repeat(14) + "\n", APPEND);
+    }
+    List<String> command =
+        new ArrayList<>(
+            List.of("env", "STAGEWRITE_JAVA_OPTIONS=-XX:MaxRAM=2g -XX:ActiveProcessorCount=32"));
+    command.addAll(List.of("bin/stagewrite run --output json --table long".split(" ")));
+    command.addAll(List.of("--input", "feed=" + feed, "--sql", "SELECT id FROM feed"));
+
+    assertThat(installation.runProgram(command).parseJson().get("rowCount").intValue())
+        .isEqualTo(6);
+  }
+
   private JsonNode runJob(String options, String sql) throws Exception {
+    return runCommand(options, sql).parseJson();
+  }
+
+  private Installation.Outcome runCommand(String options, String sql) throws Exception {
     String words =
         "env STAGEWRITE_JAVA_OPTIONS=-Xmx256m bin/stagewrite run --output json --slots 1 --batch-size 0 --input events=events "
             + options;
     List<String> command = new ArrayList<>(List.of(words.split(" ")));
     command.addAll(List.of("--sql", sql));
-    return installation.runProgram(command).parseJson();
+    return installation.runProgram(command);
   }
 
   private int countRows(String table, String condition) throws Exception {

@@ -50,8 +50,13 @@ public final class JsonLines implements AutoCloseable {
   public JsonLines(TextFile file) {
     buffer = new RecordBuffer(file, file.getRangeStart());
     endOffset = file.getRangeEnd();
-    if (file.getRangeStart() > 0) {
-      scanLine();
+    try {
+      if (file.getRangeStart() > 0) {
+        scanLine();
+      }
+    } catch (RuntimeException e) {
+      buffer.close();
+      throw e;
     }
   }
 
