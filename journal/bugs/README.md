@@ -168,7 +168,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [denied-table-log](denied-table-log.md) | A prefix inside a table was read if the table's log could not be listed |
 | [describe-large-table](describe-large-table.md) | DESCRIBE was refused on a large table |
 | [direct-reads-exhaust-memory](direct-reads-exhaust-memory.md) | Concurrent reads of new data files exhausted a store node's direct memory |
-| [directory-value-loses-leading-zero](directory-value-loses-leading-zero.md) | A directory's value is respelled in a text column (open) |
+| [directory-value-loses-leading-zero](directory-value-loses-leading-zero.md) | A directory's value is respelled in a text column |
 | [directory-values](directory-values.md) | Directories and empty files changed values and types |
 | [disk-copies-exhaust-spill-space](disk-copies-exhaust-spill-space.md) | Disk copies of stored exchange objects took the spill space |
 | [distinct-on-blocks-key-filter](distinct-on-blocks-key-filter.md) | A filter on a key of DISTINCT ON ran after the select list |
@@ -186,7 +186,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [empty-catalog-table-skips-creation](empty-catalog-table-skips-creation.md) | `CREATE TABLE IF NOT EXISTS ... AS` skipped the table that it had left empty |
 | [empty-column-in-statements](empty-column-in-statements.md) | An empty column or field got no type in INSERT and MERGE |
 | [empty-plan-json](empty-plan-json.md) | An empty serialized plan counted as success |
-| [empty-text-column-loses-type](empty-text-column-loses-type.md) | A column without values changes a table's type (open) |
+| [empty-text-column-loses-type](empty-text-column-loses-type.md) | A column without values changes a table's type |
 | [encryption-exit-code](encryption-exit-code.md) | Encryption settings for the bundled store gave exit code 1 |
 | [erased-value-in-manifest](erased-value-in-manifest.md) | An erased value stayed in the current manifest |
 | [error-names-file-of-number](error-names-file-of-number.md) | A failed conversion of a number did not name its file |
@@ -250,6 +250,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [int96-nanoseconds](int96-nanoseconds.md) | INT96 without an Arrow schema lost its nanoseconds |
 | [intact-object-lost](intact-object-lost.md) | An intact object was reported as lost |
 | [interrupted-copy-not-droppable](interrupted-copy-not-droppable.md) | drop refused an interrupted first copy |
+| [invalid-json-names-no-column](invalid-json-names-no-column.md) | The error for invalid JSON named no column |
 | [jdbc-driver-changes-values](jdbc-driver-changes-values.md) | Arrow's JDBC driver changed values and repeated writes |
 | [jdbc-failed-write-commits](jdbc-failed-write-commits.md) | A JDBC write committed after its client had got an error, or had gone |
 | [job-commit-of-published-job-is-invalid](job-commit-of-published-job-is-invalid.md) | `job commit` exits 2 for a published job while its catalog answers 401 |
@@ -349,6 +350,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [python-resend-after-drop](python-resend-after-drop.md) | Python sent the job of a dropped table again |
 | [python-superseded-submission](python-superseded-submission.md) | `get_progress` published a job that was only to be staged |
 | [quantile-list-is-slow](quantile-list-is-slow.md) | Each fraction of a quantile tested every row |
+| [quoted-blank-fails-number](quoted-blank-fails-number.md) | A quoted blank failed its assignment to a number |
 | [range-join-spellings](range-join-spellings.md) | Other spellings of a range semi-join lost rows and NULLs |
 | [range-read-hashes-body](range-read-hashes-body.md) | A range read of a 0.1.0 body hashed the whole body |
 | [range-semi-join-quadratic](range-semi-join-quadratic.md) | A guarded range semi-join took quadratic time |
@@ -357,6 +359,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [read-token-shows-sql](read-token-shows-sql.md) | The read token shows each job's SQL |
 | [records-of-release-040](records-of-release-040.md) | Plans, states and scripts of 0.4.0 skipped the new comparisons |
 | [recreated-input-without-credentials](recreated-input-without-credentials.md) | A worker got no credentials for an input table that was created again |
+| [redundant-cast-hides-rules](redundant-cast-hides-rules.md) | A redundant cast hid an expression from the rewrite rules |
 | [refresh-counts-unpinned-rows](refresh-counts-unpinned-rows.md) | A refresh counted rows that neither run had pinned |
 | [refresh-misses-reimported-file](refresh-misses-reimported-file.md) | A refresh missed a file that was imported again |
 | [refresh-worse-than-full-run](refresh-worse-than-full-run.md) | A refresh could be far slower than a full run, or fail |

@@ -1,6 +1,6 @@
 # A directory's value is respelled in a text column
 
-**Found by** an independent tester (a model). **Open:** a fix was undone.
+**Found by** an independent tester (a model).
 
 **Symptom.** `month=01` beside `month=2` is stored as `1` in a `VARCHAR` column, and `day=2027-1-5` as `2027-01-05`.
 
@@ -16,4 +16,7 @@ It refused a statement that also compared the column, because directories are pr
 
 Reading the column twice, as text for the assignment and typed for all else, would remove the last two. The first two follow from any change of the stored spelling.
 
-**Test.** `known-issues/directory_value_loses_leading_zero.py`. `AssignmentTest.reloadOfUnpaddedDirectoryReplacesItsRows` holds a later fix to the reload and the filter.
+**Fix.** No spelling changes. Assigning an integer directory column to text is refused if any listed directory has a leading zero, because `month=01` is stored as `01` until `month=2` appears.
+The refusal does not depend on the filter. A date has the ISO spelling beside every other date, so it is still assigned.
+
+**Test.** `InferredTypeTest.refusesPaddedDirectoryNumberForText` and `AssignmentTest.reloadOfUnpaddedDirectoryReplacesItsRows`.

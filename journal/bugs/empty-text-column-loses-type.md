@@ -1,6 +1,6 @@
 # A column without values changes a table's type
 
-**Found by** an independent tester (a model). **Open:** a fix was undone.
+**Found by** an independent tester (a model).
 
 **Symptom.** On a night without any `due_on`, an overwrite gives `due_on + 30` the type `int`, and a check with `year(due_on)` is refused.
 
@@ -12,7 +12,8 @@
 - After an `INSERT` of integers, `CREATE OR REPLACE TABLE` turned the table's `DECIMAL(18,2)` into `BIGINT`.
 - One `DELETE` hid the previous job, so the type was `int` again.
 
-Taking the previous types only where they keep the table's types would remove the second, but not the first, whose table has `BIGINT`. A failed load is worse
-than the wrong type of a column of NULLs, which the next overwrite with values corrects.
+**Fix.** `EmptyColumnTypes` gives a column its previous type only if the job is refused without it, or would change a table's column to another type than text. It starts from all
+previous types, and drops each one without which the plan is no worse. So `code` stays untyped beside a typed `due_on`. That takes one planning pass for each newly empty column, on such nights only.
+The previous job is the latest with that input among 100 versions, and a check gets the types of its job's plan.
 
-**Test.** `known-issues/empty_text_column_loses_type.py`. `TableTypesTest.overwriteReplacesEmptyColumnOfFormerIntegersWithText` holds a later fix to the first case.
+**Test.** `TableTypesTest.overwriteAndCheckUseTypeOfPreviousJobForEmptyColumn` and `overwriteReplacesEmptyColumnOfFormerIntegersWithText`, and `InferredTypeTest.emptyColumnKeepsTypeOfTableAfterDelete`.

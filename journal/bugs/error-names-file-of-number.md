@@ -4,6 +4,6 @@
 
 **Cause.** Only a quoted text was looked up in the batch's files.
 
-**Fix.** So is the number in a conversion error. A computed value, as in an overflow, is in no file, so its error names the batch's range.
+**Fix.** So is the number in a conversion error. So are the operands of an integer overflow, if they have at least five digits. If both are computed, the error names the batch's range.
 
 **Test.** `InputEvidenceTest.namesFileOfNumberThatCannotBeConverted` got a message without a file before the fix.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     dialect that its head shows
  * @param textReasons by column, why a CSV column is {@code VARCHAR} although its sample has no word
  * @param canonicalPaths the folded names of the columns and fields whose inferred type must print
- *     each value unchanged
+ *     each value unchanged, as {@code CanonicalText} defines it
  */
 public record TextFormat(
     Kind kind,
@@ -42,13 +42,16 @@ public record TextFormat(
     canonicalPaths = Objects.requireNonNullElse(canonicalPaths, List.of());
   }
 
-  /** A property of a column's sample that every other value must have too. */
+  /** A property of a text column that affects how its cells are read. */
   public enum TextReason {
     /** The values are times that sort as text, such as 09:05. */
     SORTABLE_TIMES,
 
     /** The values are placeholders, such as n/a. */
-    PLACEHOLDERS
+    PLACEHOLDERS,
+
+    /** The statement only parses the values, so spaces inside quotes are no value. */
+    PARSED
   }
 
   /** A file format, which follows from a file's name. */

@@ -4,89 +4,194 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableIdentity;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.planner.source.TextSource;
-import java.util.HashMap;
+import dev.stagewrite.planner.source.UnprunedInputs;
+import dev.stagewrite.sql.syntax.InvalidInputs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.apache.iceberg.Snapshot;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 
 /**
- * Plans a query such as {@code year(d)}, which needs a type for a text column that has no value.
- * The column takes the type that it had in the job of the table's current version, or else in the
- * table.
+ * Gives a type to the columns of text inputs that have no value, where the job needs one: {@code
+ * year(d)} is refused without it, and {@code d + 30} would change a type of the table. A column
+ * takes the type that it had in the table's latest job with that input, or else in the table.
  */
 final class EmptyColumnTypes {
-  private EmptyColumnTypes() {}
+  /** Bounds the plans that are read to skip deletes, compactions and loads of other inputs. */
+  private static final int MAXIMUM_VERSION_COUNT = 100;
+
+  private final TableIdentity identity;
+  private final TableMetadata metadata;
+  private final Map<String, InputSource> sources;
+  private final Map<String, InputSource> untypedSources;
+  private final Supplier<JobDefinition> planner;
+
+  /** The previous type of a column without a value. */
+  private record Candidate(String inputName, Column column) {}
+
+  private EmptyColumnTypes(
+      TableIdentity identity, Map<String, InputSource> sources, Supplier<JobDefinition> planner) {
+    this.identity = identity;
+    metadata = identity.base().orElseThrow().metadata();
+    this.sources = sources;
+    untypedSources = new TreeMap<>(sources);
+    this.planner = planner;
+  }
 
   /**
-   * Calls {@code planner} with {@code otherSources}. If it refuses the query, calls it again with
-   * typed replacements of the text inputs among {@code sources}, which it may modify.
+   * Calls {@code planner} with {@code otherSources}, possibly several times with replacements of
+   * the text inputs among {@code sources}, which both modify. The result is that of the last call.
    */
   static JobDefinition planWithFallback(
       TableIdentity identity,
       Map<String, InputSource> sources,
       Map<String, InputSource> otherSources,
       Function<Map<String, InputSource>, JobDefinition> planner) {
-    Map<String, InputSource> originalSources = Map.copyOf(sources);
+    return identity.base().isPresent()
+            && sources.values().stream().anyMatch(EmptyColumnTypes::hasUntypedColumn)
+        ? new EmptyColumnTypes(identity, sources, () -> planner.apply(otherSources)).planJob()
+        : planner.apply(otherSources);
+  }
+
+  private static boolean hasUntypedColumn(InputSource source) {
+    return source instanceof TextSource text && text.hasUntypedColumn();
+  }
+
+  private JobDefinition planJob() {
+    JobDefinition untyped;
     try {
-      return planner.apply(otherSources);
+      untyped = planWithTypes(List.of());
     } catch (StagewriteException e) {
-      if (e.getCode() != ErrorCode.INVALID_INPUT || identity.base().isEmpty()) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
       }
-      Map<String, InputSource> replacements = new HashMap<>();
-      originalSources.forEach(
-          (name, source) -> {
-            if (source instanceof TextSource text
-                && text.getColumns().stream()
-                    .anyMatch(column -> column.type().containsType(SqlType.NULL::equals))) {
-              replacements.put(name, text.withEmptyColumnTypes(readPreviousTypes(identity, name)));
+      return planWithTypes(selectCandidates());
+    }
+    Set<String> retypedNames = listRetypedColumns(untyped);
+    if (retypedNames.isEmpty()) {
+      return untyped;
+    }
+    List<Candidate> candidates = selectCandidates();
+    return planWithTypes(
+        findRetypedColumns(candidates).filter(retypedNames::containsAll).isPresent()
+            ? candidates
+            : List.of());
+  }
+
+  /** Omits each type that the job does not need: it could fail {@code coalesce(code, 'none')}. */
+  private List<Candidate> selectCandidates() {
+    List<Candidate> selected = listCandidates();
+    Optional<Set<String>> retypedNames = findRetypedColumns(selected);
+    for (Candidate candidate : List.copyOf(selected)) {
+      List<Candidate> others = selected.stream().filter(other -> !other.equals(candidate)).toList();
+      Optional<Set<String>> otherNames = findRetypedColumns(others);
+      if (otherNames.isPresent()
+          && (retypedNames.isEmpty() || retypedNames.get().containsAll(otherNames.get()))) {
+        selected = others;
+        retypedNames = otherNames;
+      }
+    }
+    return selected;
+  }
+
+  private List<Candidate> listCandidates() {
+    List<Candidate> candidates = new ArrayList<>();
+    untypedSources.forEach(
+        (name, source) -> {
+          if (hasUntypedColumn(source)) {
+            for (Column column : readPreviousInput(name).columns()) {
+              if (!((TextSource) source)
+                  .withEmptyColumnTypes(List.of(column))
+                  .getColumns()
+                  .equals(source.getColumns())) {
+                candidates.add(new Candidate(name, column));
+              }
             }
-          });
-      if (replacements.isEmpty()) {
-        throw e;
-      }
-      replacements.putAll(otherSources);
-      sources.clear();
-      sources.putAll(originalSources);
-      return planner.apply(replacements);
-    }
+          }
+        });
+    return candidates;
   }
 
-  private static Map<String, SqlType> readPreviousTypes(TableIdentity identity, String inputName) {
-    TableHead head = identity.base().orElseThrow();
-    return Optional.ofNullable(head.metadata().currentSnapshot())
-        .map(Snapshot::summary)
-        .map(summary -> summary.get(TableHead.JOB_ID_PROPERTY))
-        .flatMap(jobId -> findInput(identity, jobId, inputName))
-        .orElseGet(() -> PinnedInput.ofIceberg(inputName, head.metadata().schema(), List.of()))
-        .columns()
-        .stream()
-        .collect(Collectors.toMap(Column::name, Column::type));
+  private JobDefinition planWithTypes(List<Candidate> candidates) {
+    sources.clear();
+    sources.putAll(untypedSources);
+    for (Candidate candidate : candidates) {
+      sources.computeIfPresent(
+          candidate.inputName(),
+          (name, source) ->
+              ((TextSource) source).withEmptyColumnTypes(List.of(candidate.column())));
+    }
+    JobDefinition job = planner.get();
+    if (candidates.isEmpty()) {
+      return job;
+    }
+    // A check gets its types from the plan, which has only the inputs that the query reads.
+    List<PinnedInput> inputs = QueryPlan.parsePlan(job.producer()).inputs();
+    List<Candidate> planned =
+        candidates.stream()
+            .filter(
+                candidate ->
+                    inputs.stream().anyMatch(input -> input.name().equals(candidate.inputName())))
+            .toList();
+    return planned.equals(candidates) ? job : planWithTypes(planned);
   }
 
-  private static Optional<PinnedInput> findInput(
-      TableIdentity identity, String jobId, String inputName) {
-    try {
-      return QueryPlan.of(Job.load(identity.table(), jobId)).inputs().stream()
-          .filter(input -> input.name().equals(inputName))
-          .findAny();
-    } catch (StagewriteException e) {
-      if (!e.getCode().isConclusive()) {
-        throw e;
-      }
-      // The job has no query, or its plan no longer exists.
-      return Optional.empty();
+  /** Returns empty if the job is refused with {@code candidates}. */
+  private Optional<Set<String>> findRetypedColumns(List<Candidate> candidates) {
+    return InvalidInputs.tryCompute(() -> listRetypedColumns(planWithTypes(candidates)));
+  }
+
+  /** Returns the table's columns to which {@code job} gives another type, other than text. */
+  private Set<String> listRetypedColumns(JobDefinition job) {
+    if (job.mode() != WriteMode.OVERWRITE) {
+      return Set.of();
     }
+    List<Column> tableColumns = IcebergTypes.toColumns(metadata.schema());
+    return IcebergTypes.toColumns(job.definition().parseSpec().schema()).stream()
+        .filter(column -> !column.type().containsType(SqlType.VARCHAR::equals))
+        .filter(
+            column ->
+                tableColumns.stream()
+                    .anyMatch(
+                        other ->
+                            SqlTypes.isSameName(other.name(), column.name())
+                                && !other.type().equals(column.type())))
+        .map(Column::name)
+        .collect(Collectors.toSet());
+  }
+
+  private PinnedInput readPreviousInput(String inputName) {
+    return Stream.iterate(
+            metadata.currentSnapshot(),
+            Objects::nonNull,
+            snapshot -> snapshot.parentId() == null ? null : metadata.snapshot(snapshot.parentId()))
+        .limit(MAXIMUM_VERSION_COUNT)
+        .flatMap(snapshot -> Stream.ofNullable(snapshot.summary()))
+        .flatMap(summary -> Stream.ofNullable(summary.get(TableHead.JOB_ID_PROPERTY)))
+        .flatMap(
+            jobId ->
+                UnprunedInputs.findPlannedInput(() -> Job.load(identity.table(), jobId), inputName)
+                    .stream())
+        .findFirst()
+        .orElseGet(() -> PinnedInput.ofIceberg(inputName, metadata.schema(), List.of()));
   }
 }

@@ -20,6 +20,22 @@ class TableTypesTest extends QueryTestBase {
   private int jobCount;
 
   @Test
+  void overwriteAndCheckUseTypeOfPreviousJobForEmptyColumn() {
+    String check = "FROM feed WHERE year(due_on) < 2000";
+    String sql = "SELECT id, due_on + 30 AS remind_on, coalesce(code, 'none') AS code FROM feed";
+    for (String cells : List.of("2026-01-31,12", ",", ",")) {
+      fixture.addCsvInput("feed", "id,due_on,code\n1," + cells + "\n");
+      // Planning refuses a check that does not bind.
+      fixture.openJob(createRequest(sql).withChecks(List.of(check)));
+      Job job = runRequest(createRequest(sql));
+
+      assertThat(queryRows(job, "SELECT typeof(remind_on) AS type, code FROM t"))
+          .isEqualTo("[{type=DATE, code=%s}]".formatted(cells.equals(",") ? "none" : "12"));
+      assertThat(queryRows(job, check)).isEqualTo("[]");
+    }
+  }
+
+  @Test
   void overwriteReplacesEmptyColumnOfFormerIntegersWithText() {
     String sql = "SELECT id, coalesce(code, 'none') AS code FROM feed";
     fixture.addCsvInput("feed", "id,code\n1,12\n");

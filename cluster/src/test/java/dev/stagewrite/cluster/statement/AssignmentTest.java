@@ -4,16 +4,12 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stagewrite.cluster.api.StatementResult;
-import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,13 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stored value arrives equal or fails the job, and an inferred type never changes text. */
-class AssignmentTest extends StatementTestBase {
-  private static final AtomicInteger NAMESPACE_COUNT = new AtomicInteger();
-
-  private final String namespace = "assignment" + NAMESPACE_COUNT.incrementAndGet();
-  private Map<String, List<Location>> inputs = Map.of();
-  private Map<String, List<String>> jsonOptions = Map.of();
-
+class AssignmentTest extends AssignmentTestBase {
   @Test
   void storesValuesThatFitAnotherType() {
     assertThat(
@@ -210,7 +200,8 @@ class AssignmentTest extends StatementTestBase {
 
     assertThatThrownBy(() -> run("INSERT INTO ns.t SELECT id, max(code) FROM feed GROUP BY id"))
         .hasMessageContainingAll("'feed.type.code=VARCHAR'", "'feed.type.code=BIGINT'");
-    assertThatThrownBy(() -> run("DELETE FROM ns.t WHERE code IN (SELECT code FROM feed)"))
+    assertThatThrownBy(
+            () -> run("DELETE FROM ns.t WHERE code IN (SELECT code FROM feed WHERE code > 9)"))
         .hasMessageContaining("'feed.type.COLUMN=VARCHAR'");
     writeFeed("csv", "id,code\n1,9\n1,10\n");
     assertThat(
@@ -437,6 +428,47 @@ class AssignmentTest extends StatementTestBase {
   }
 
   @Test
+  void namesJsonColumnOfComputedText() {
+    run("CREATE TABLE ns.s AS SELECT 'on time' AS note; CREATE TABLE ns.t (payload JSON)");
+
+    assertThatThrownBy(() -> run("INSERT INTO ns.t SELECT note || '!' FROM ns.s"))
+        .hasMessageContaining("Column 'payload' has the value on time!");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          TIMESTAMPTZ           | local_time AT TIME ZONE zone                       | 2027-03-01 04:30:00+00
+          TIMESTAMPTZ           | time_text                                          | 2027-03-01 04:30:00+00
+          TIMESTAMPTZ           | CAST(time_text AS TIMESTAMPTZ)                     | 2027-03-01 04:30:00+00
+          TIMESTAMPTZ           | '2027-03-01 10:00:00 UTC+05:30'::TIMESTAMPTZ       | 2027-03-01 04:30:00+00
+          VARCHAR               | if(time_text = TIMESTAMPTZ '2027-03-01 04:30:00Z', time_text, '') | 2027-03-01 10:00:00 UTC+05:30
+          DECIMAL(18, 2)        | CAST(document ->> '$.fees.toll' AS NUMERIC(18, 2)) | 0.10
+          VARCHAR[]             | document ->> '$.amounts[*]'                        | [12345678901234567.89]
+          MAP(VARCHAR, VARCHAR) | (document -> 'fees')::MAP(VARCHAR, VARCHAR)        | {toll=0.10}
+          JSON                  | (document::JSON)['0']                              | 7
+          """)
+  void everyStatementAppliesRulesToItsValue(String type, String value, String expected) {
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.s AS SELECT 1 AS id, TIMESTAMP '2027-03-01 10:00' AS local_time, 'UTC+05:30' AS zone,
+                  '2027-03-01 10:00:00 UTC+05:30' AS time_text,
+                  '{"amounts": [12345678901234567.89], "fees": {"toll": 0.10}, "0": 7}' AS document;
+                CREATE TABLE ns.t (id INTEGER, x %1$s);
+                INSERT INTO ns.t (id) VALUES (2);
+                UPDATE ns.t SET x = %2$s FROM ns.s;
+                MERGE INTO ns.t USING ns.s USING (id) WHEN NOT MATCHED THEN INSERT VALUES (s.id, %2$s);
+                INSERT INTO ns.t SELECT 3, %2$s FROM ns.s;
+                SELECT x::VARCHAR, count(*) FROM ns.t GROUP BY ALL"""
+                    .formatted(type, value)))
+        .isEqualTo("[[" + expected + ", 3]]");
+  }
+
+  @Test
   void storesJsonStringsAndEmptyMaps() throws IOException {
     writeFeed("jsonl", "{\"v\": \"123\", \"m\": {}}\n{\"v\": \"hello\", \"m\": {}}");
 
@@ -473,27 +505,5 @@ class AssignmentTest extends StatementTestBase {
         IntStream.range(0, 3000).mapToObj(i -> row.formatted(i / 50, i % 50)).collect(joining()));
     assertThatThrownBy(() -> run(sql)).hasMessageContainingAll("too many nested keys", "->>");
     assertThat(run("SELECT DISTINCT e ->> 'name' FROM feed")).isEqualTo("[[scan]]");
-  }
-
-  private void writeFeed(String extension, String text) throws IOException {
-    Path path = Files.createTempFile(directory, "feed", "." + extension);
-    inputs = Map.of("feed", List.of(Location.of(Files.writeString(path, text))));
-  }
-
-  private String run(String sql) {
-    SqlRequest request =
-        SqlRequest.of(JobOpener.generateJobId(), sql.replace("ns.", namespace + "."));
-    StatementResult result =
-        runScript(
-            new SqlRequest(
-                request.jobId(),
-                request.sql(),
-                inputs,
-                Map.of(),
-                jsonOptions,
-                Map.of(),
-                request.timeZone(),
-                request.rowLimit()));
-    return result.result() == null ? "" : formatRows(result);
   }
 }

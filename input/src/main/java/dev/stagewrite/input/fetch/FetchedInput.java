@@ -40,6 +40,12 @@ public final class FetchedInput implements ScanInput, AutoCloseable {
   private static final Pattern UNCONVERTED_NUMBER_PATTERN =
       Pattern.compile("Conversion Error: [^\n]*? value \"?(-?[0-9][-+.e0-9]*)\"? (?:to|can't) ");
 
+  private static final Pattern OVERFLOW_PATTERN =
+      Pattern.compile("Overflow in [^\n]*\\((-?\\d+) [-+*] (-?\\d+)\\)");
+
+  /** A shorter operand of an overflow is probably a constant, or occurs in many files. */
+  private static final int MINIMUM_OPERAND_LENGTH = 5;
+
   /** The errors of both readers. */
   private static final Pattern INVALID_TEXT_PATTERN = Pattern.compile("is not valid UTF-?8");
 
@@ -219,16 +225,39 @@ public final class FetchedInput implements ScanInput, AutoCloseable {
   }
 
   /**
-   * Names the first file that stores the text or number whose conversion caused {@code failure}.
+   * Names the first file that stores the text or number whose conversion or overflow caused {@code
+   * failure}.
    */
   private StagewriteException addFileOfValue(StagewriteException failure) {
-    Matcher text = UNCONVERTED_TEXT_PATTERN.matcher(String.valueOf(failure.getMessage()));
-    Matcher number = UNCONVERTED_NUMBER_PATTERN.matcher(String.valueOf(failure.getMessage()));
-    boolean isText = text.find();
-    if (input.files().size() < 2 || !(isText || number.find())) {
+    if (input.files().size() < 2) {
       return failure;
     }
-    String literal = Sql.quoteLiteral(isText ? text.group(2) : number.group(1));
+    String message = String.valueOf(failure.getMessage());
+    Matcher text = UNCONVERTED_TEXT_PATTERN.matcher(message);
+    Matcher number = UNCONVERTED_NUMBER_PATTERN.matcher(message);
+    Matcher overflow = OVERFLOW_PATTERN.matcher(message);
+    boolean isText = text.find();
+    List<String> values = new ArrayList<>();
+    if (isText || number.find()) {
+      values.add(isText ? text.group(2) : number.group(1));
+    } else if (overflow.find()) {
+      values.addAll(List.of(overflow.group(1), overflow.group(2)));
+      values.removeIf(operand -> operand.length() < MINIMUM_OPERAND_LENGTH);
+    }
+    for (String value : values) {
+      String literal = Sql.quoteLiteral(value);
+      Optional<InputFile> file = findFileOfValue(literal, isText);
+      if (file.isPresent()) {
+        return new StagewriteException(
+            failure.getCode(),
+            "%s\nThe value %s occurs in %s".formatted(message, literal, file.get().location()),
+            failure.getCause());
+      }
+    }
+    return failure;
+  }
+
+  private Optional<InputFile> findFileOfValue(String literal, boolean isText) {
     // A cast to the column's type may round, and one to DOUBLE may equate two values.
     String conditionFormat =
         isText
@@ -245,7 +274,7 @@ public final class FetchedInput implements ScanInput, AutoCloseable {
                         Sql.quoteIdentifier(column.name()), literal, column.type()))
             .toList();
     if (conditions.isEmpty()) {
-      return failure;
+      return Optional.empty();
     }
     try (Engine engine = new Engine(fetcher.getScratchRoot(), 1)) {
       Predicate<FetchedInput> hasValue =
@@ -256,13 +285,7 @@ public final class FetchedInput implements ScanInput, AutoCloseable {
                           .formatted(part.getSelectSql(), String.join(" OR ", conditions)),
                       row -> true)
                   .isEmpty();
-      return hasValue.test(this)
-          ? new StagewriteException(
-              failure.getCode(),
-              "%s\nThe value %s occurs in %s"
-                  .formatted(failure.getMessage(), literal, findFirstFile(hasValue).location()),
-              failure.getCause())
-          : failure;
+      return hasValue.test(this) ? Optional.of(findFirstFile(hasValue)) : Optional.empty();
     }
   }
 

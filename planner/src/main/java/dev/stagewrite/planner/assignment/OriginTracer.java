@@ -40,6 +40,7 @@ final class OriginTracer {
   private final Set<Origin> subscriptedOrigins = new HashSet<>();
   private final Set<Origin> textOperandOrigins = new HashSet<>();
   private final Set<Origin> operandOrigins = new HashSet<>();
+  private final Set<Origin> formattedOrigins = new HashSet<>();
   private final Set<Origin> documentOrigins = new HashSet<>();
   private final List<Set<Origin>> resultOrigins;
 
@@ -88,9 +89,16 @@ final class OriginTracer {
     return resultOrigins.size();
   }
 
-  /** Returns the values whose type affects a computed value or an order. */
+  /**
+   * Returns the values whose type affects a computed value or an order, other than by their text.
+   */
   Set<Origin> getOperandOrigins() {
     return operandOrigins;
+  }
+
+  /** Returns the values that a cast, a concatenation or another call converts to text. */
+  Set<Origin> getFormattedOrigins() {
+    return formattedOrigins;
   }
 
   /** Returns the structs and lists that are converted to JSON, as the operator ->> does. */
@@ -316,9 +324,18 @@ final class OriginTracer {
     } else if (node.isCall("count")) {
       operands.forEach(textOperandOrigins::addAll);
     } else if (!node.isConstruct("OPERATOR_IS_NULL") && !node.isConstruct("OPERATOR_IS_NOT_NULL")) {
-      operands.forEach(operandOrigins::addAll);
+      for (int index = 0; index < operands.size(); index++) {
+        boolean isFormatted =
+            isTextCast(node)
+                || (!node.form().name().isEmpty() && isTextCast(node.getOperand(index)));
+        (isFormatted ? formattedOrigins : operandOrigins).addAll(operands.get(index));
+      }
     }
     return describeComputed(node);
+  }
+
+  private static boolean isTextCast(BoundExpression node) {
+    return node.isCast() && node.type().isText();
   }
 
   /** Returns the name of the child of its first operand that {@code extraction} returns. */

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -56,10 +57,18 @@ public final class TextRetyper {
   /** The values that are assigned to text, and keep an inferred type that prints their sample. */
   private final Set<List<String>> canonicalPaths = new HashSet<>();
 
-  private final List<StagewriteException> refusals = new ArrayList<>();
+  /** The CSV text that is assigned to numbers, and has no other use. */
+  private final Set<List<String>> parsedPaths = new HashSet<>();
 
-  private TextRetyper(Map<String, InputSource> sources) {
+  /** The numbers that the probe has as text, because DuckDB does not combine them with text. */
+  private final Set<List<String>> mismatchedPaths = new HashSet<>();
+
+  private final List<StagewriteException> refusals = new ArrayList<>();
+  private final boolean checksTextCasts;
+
+  private TextRetyper(Map<String, InputSource> sources, boolean checksTextCasts) {
     this.sources = sources;
+    this.checksTextCasts = checksTextCasts;
   }
 
   /** A query, and by result column the type of the table's column that gets it, if any does. */
@@ -69,12 +78,19 @@ public final class TextRetyper {
    * Replaces the text inputs among {@code sources} for the query {@code sql}.
    *
    * @param tableColumns the columns that get its result by name, and keep their types
+   * @param checksTextCasts false if casts of {@code sql} to text may be generated, or if it is the
+   *     check of a job whose query has other uses of the inputs
    */
   public static void retypeForQuery(
-      Engine engine, String sql, List<Column> tableColumns, Map<String, InputSource> sources) {
+      Engine engine,
+      String sql,
+      List<Column> tableColumns,
+      Map<String, InputSource> sources,
+      boolean checksTextCasts) {
     retypeInputs(
         engine,
         sources,
+        checksTextCasts,
         context -> {
           AnalysisContext query = Assignments.bindQuery(context.withSql(sql));
           List<Column> results = tableColumns.isEmpty() ? List.of() : query.getColumns();
@@ -94,6 +110,7 @@ public final class TextRetyper {
     retypeInputs(
         engine,
         sources,
+        /* checksTextCasts= */ true,
         context -> {
           Assignments assignments = binder.apply(context);
           return new Probe(
@@ -113,17 +130,18 @@ public final class TextRetyper {
 
   /** A column that became text can be compared with another, so this repeats. */
   private static void retypeInputs(
-      Engine engine, Map<String, InputSource> sources, Function<AnalysisContext, Probe> binder) {
-    boolean isChanged = sources.values().stream().anyMatch(TextSource.class::isInstance);
+      Engine engine,
+      Map<String, InputSource> sources,
+      boolean checksTextCasts,
+      Function<AnalysisContext, Probe> binder) {
+    boolean isChanged =
+        sources.values().stream()
+            .anyMatch(
+                source -> source instanceof TextSource || !source.getPaddedValues().isEmpty());
     while (isChanged) {
-      TextRetyper retyper = new TextRetyper(sources);
+      TextRetyper retyper = new TextRetyper(sources, checksTextCasts);
       try {
-        isChanged =
-            AnalysisContext.useEmptyTables(
-                engine,
-                "",
-                listSchemas(sources),
-                context -> retyper.findNewTypes(binder.apply(context)));
+        isChanged = retyper.analyzeStatement(engine, binder);
       } catch (StagewriteException e) {
         if (e.getCode() != ErrorCode.INVALID_INPUT) {
           throw e;
@@ -133,6 +151,62 @@ public final class TextRetyper {
       }
       retyper.replaceSources();
     }
+  }
+
+  /** Returns whether a value gets a new type. */
+  private boolean analyzeStatement(Engine engine, Function<AnalysisContext, Probe> binder) {
+    try {
+      return analyzeProbe(engine, binder, this::replaceTypes);
+    } catch (StagewriteException e) {
+      if (!TextSource.isTextMismatch(e)) {
+        throw e;
+      }
+      // An untyped NULL binds beside text, so this probe shows which numbers lie there.
+      TextRetyper untyped = new TextRetyper(sources, checksTextCasts);
+      untyped.analyzeProbe(engine, binder, (path, type) -> eraseNumberTypes(type));
+      mismatchedPaths.addAll(untyped.textKeyPaths);
+      textKeyPaths.addAll(mismatchedPaths);
+      mismatchedPaths.forEach(path -> newTypes.put(path, SqlType.VARCHAR));
+      return analyzeProbe(engine, binder, this::replaceTypes);
+    }
+  }
+
+  /** Binds the statement with the types that {@code typeMapper} gives the inferred columns. */
+  private boolean analyzeProbe(
+      Engine engine,
+      Function<AnalysisContext, Probe> binder,
+      BiFunction<List<String>, SqlType, SqlType> typeMapper) {
+    Map<String, List<Column>> schemas = listSchemas(sources);
+    sources.forEach(
+        (name, source) -> {
+          if (source instanceof TextSource text) {
+            Set<Column> inferred = Set.copyOf(text.listInferredColumns());
+            schemas.put(
+                name,
+                text.getColumns().stream()
+                    .map(
+                        column ->
+                            inferred.contains(column)
+                                ? new Column(
+                                    column.name(),
+                                    typeMapper.apply(
+                                        Origin.appendName(List.of(name), column.name()),
+                                        column.type()))
+                                : column)
+                    .toList());
+          }
+        });
+    return AnalysisContext.useEmptyTables(
+        engine, "", schemas, context -> findNewTypes(binder.apply(context)));
+  }
+
+  private static SqlType eraseNumberTypes(SqlType type) {
+    return isNumber(type) ? SqlType.NULL : type.mapChildren(TextRetyper::eraseNumberTypes);
+  }
+
+  /** Returns whether the value is text before this pass replaces any type. */
+  private boolean isText(Origin origin) {
+    return origin.isText() && !mismatchedPaths.contains(origin.path());
   }
 
   /** Returns whether there is one. */
@@ -146,6 +220,7 @@ public final class TextRetyper {
     for (Origin origin : tracer.getDocumentOrigins()) {
       addPaths(Set.of(origin), origin.position().isEmpty() ? documentPaths : typedPaths);
     }
+    Set<List<String>> unparsedPaths = new HashSet<>(nonJsonPaths);
     for (int index = 0; index < tracer.getResultCount(); index++) {
       for (Origin origin : tracer.getResultOrigins(index)) {
         Optional<SqlType> target =
@@ -156,10 +231,16 @@ public final class TextRetyper {
           }
           target = target.flatMap(type -> ValueConversion.findChildType(type, name));
         }
+        addPaths(
+            Set.of(origin),
+            origin.isText() && target.filter(TextRetyper::isNumber).isPresent()
+                ? parsedPaths
+                : unparsedPaths);
         if (target.isEmpty()) {
           addPaths(Set.of(origin), resultPaths);
         } else if (origin.isStored()) {
           SqlType type = target.get();
+          checkDirectoryAssignment(origin.path(), type);
           findInferredType(origin.path())
               .ifPresent(inferred -> addAssignment(origin.path(), inferred, type));
         }
@@ -181,6 +262,10 @@ public final class TextRetyper {
           .values()
           .forEach(operands -> addEquality(operands, joinedPaths));
     }
+    Set<List<String>> formattedPaths = new HashSet<>();
+    addPaths(tracer.getFormattedOrigins(), formattedPaths);
+    formattedPaths.stream().filter(this::isCode).forEach(canonicalPaths::add);
+    typedPaths.addAll(formattedPaths);
     // The inferred type gives the same text, and keeps the meaning of the other uses.
     newTypes.forEach(
         (path, type) -> {
@@ -194,10 +279,37 @@ public final class TextRetyper {
     // A branch of a UNION or CASE must keep the type of the other branches.
     Set<List<String>> comparedPaths = new HashSet<>();
     tracer.getComparedOrigins().forEach(origins -> addPaths(origins, comparedPaths));
+    List.of(unparsedPaths, typedPaths, comparedPaths).forEach(parsedPaths::removeAll);
     tracer.getDocumentOrigins().stream()
         .filter(origin -> !overlapsAny(origin.path(), comparedPaths))
         .forEach(this::addDocument);
     return !newTypes.isEmpty();
+  }
+
+  /**
+   * Returns whether the value at {@code path}, which is converted to text, is an inferred number
+   * that the statement neither uses nor keeps as a number. Its text must then not depend on the
+   * other values of its column.
+   */
+  private boolean isCode(List<String> path) {
+    return checksTextCasts
+        && !overlapsAny(path, typedPaths)
+        && !overlapsAny(path, nonJsonPaths)
+        && findInferredType(path)
+            .filter(
+                type -> type.isInteger() ? hasTrait(path, Trait.CANONICAL_TEXT) : isNumber(type))
+            .isPresent();
+  }
+
+  private void checkDirectoryAssignment(List<String> path, SqlType target) {
+    InputSource source = sources.get(path.get(0));
+    String value = source == null ? null : source.getPaddedValues().get(path.get(1));
+    if (value != null && target.getKind() == Kind.VARCHAR) {
+      refusals.add(
+          StagewriteException.ofInvalidInput(
+              "Column '%1$s' of input '%2$s' is ambiguous: the statement assigns it to text, but the directory %1$s=%3$s lies beside a value of one digit, so the column is BIGINT, and would lose that zero. Pad all of its directory names, or write lpad(%1$s::VARCHAR, 2, '0') for '%3$s', or %1$s::VARCHAR for '%4$s'",
+              path.get(1), path.get(0), value, value.substring(1)));
+    }
   }
 
   private static void addPaths(Set<Origin> origins, Set<List<String>> paths) {
@@ -229,7 +341,7 @@ public final class TextRetyper {
   private void addEquality(Set<Origin> origins, Set<List<String>> joinedPaths) {
     Set<List<String>> paths =
         origins.stream()
-            .filter(origin -> !origin.isText() && findInferredType(origin).isPresent())
+            .filter(origin -> !isText(origin) && findInferredType(origin).isPresent())
             .map(Origin::path)
             .collect(Collectors.toSet());
     if (paths.size() > 1) {
@@ -305,21 +417,21 @@ public final class TextRetyper {
 
   private void addComparison(
       Origin origin, SqlType inferred, Set<Origin> origins, Set<List<String>> assignedPaths) {
-    if (inferred.equals(SqlType.NULL) || inferred.getKind() == Kind.JSON || origin.isText()) {
+    if (inferred.equals(SqlType.NULL) || inferred.getKind() == Kind.JSON || isText(origin)) {
       return;
     }
     for (Origin other : origins) {
       if (!other.position().equals(origin.position())) {
         continue;
       }
-      if (other.isText() && other.kind() != Origin.Kind.LITERAL) {
+      if (isText(other) && other.kind() != Origin.Kind.LITERAL) {
         setNewType(origin.path(), SqlType.VARCHAR);
         textKeyPaths.add(origin.path());
         // Equal dates often differ as text, so only the user can choose the comparison.
         if (!isNumber(inferred) && !assignedPaths.contains(origin.path())) {
           typedPaths.add(origin.path());
         }
-      } else if (other.isText() ? !inferred.isInteger() : findInferredType(other).isEmpty()) {
+      } else if (isText(other) ? !inferred.isInteger() : findInferredType(other).isEmpty()) {
         typedPaths.add(origin.path());
       }
     }
@@ -372,6 +484,12 @@ public final class TextRetyper {
         }
       }
       sources.put(name, source.withStoredTypes(typesByName));
+    }
+    for (List<String> path : parsedPaths) {
+      if (sources.get(path.get(0)) instanceof TextSource source && !source.isJson()) {
+        findColumn(source.listInferredColumns(), path.get(1))
+            .ifPresent(column -> sources.put(path.get(0), source.withParsedColumn(column.name())));
+      }
     }
     for (List<String> path : canonicalPaths) {
       TextSource source = (TextSource) requireNonNull(sources.get(path.get(0)));

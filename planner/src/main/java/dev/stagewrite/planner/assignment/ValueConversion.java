@@ -7,6 +7,7 @@ import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.engine.type.SqlType.Kind;
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.sql.guard.JsonFunctionGuard;
+import dev.stagewrite.sql.guard.TypedGuards;
 import dev.stagewrite.sql.rewrite.Let;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +74,7 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
           ? formatStruct(value, source, target, position)
           : formatCollection(value, source, target, position);
     }
-    if (!needsCheck(source, target, position)) {
+    if (!needsCheck(source, target, position) && target.getKind() != Kind.JSON) {
       return value;
     }
     if (source.getKind() == Kind.JSON
@@ -234,7 +235,12 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
     boolean isViaText =
         (source.isFloatingPoint() && isExact(target))
             || (isExact(source) && target.isFloatingPoint());
-    String converted = formatTryCast(isViaText ? value + "::VARCHAR" : value, target);
+    String operand = isViaText ? value + "::VARCHAR" : value;
+    if (source.getKind() == Kind.VARCHAR && target.getKind() == Kind.TIMESTAMPTZ) {
+      // No rule edits the body of a Let.
+      operand = TypedGuards.OFFSET_TEMPLATE.replace("$1", value);
+    }
+    String converted = formatTryCast(operand, target);
     String condition;
     if (source.getKind() == Kind.VARCHAR || source.getKind() == Kind.JSON) {
       String text = source.getKind() == Kind.JSON ? "(" + value + "::VARCHAR)" : value;

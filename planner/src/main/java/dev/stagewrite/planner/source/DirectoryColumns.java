@@ -170,6 +170,21 @@ public final class DirectoryColumns {
     return requireNonNull(valuesByDirectory.get(getDirectory(file)));
   }
 
+  /** Returns {@link InputSource#getPaddedValues} of the columns {@code names}. */
+  Map<String, String> findPaddedValues(List<String> names) {
+    Map<String, String> paddedValues = new HashMap<>();
+    columnsByFoldedName.forEach(
+        (key, column) -> {
+          if (names.contains(column.name()) && column.type().isInteger()) {
+            column.values().keySet().stream()
+                .filter(PADDED_DIGIT_PATTERN.asMatchPredicate())
+                .min(String::compareTo)
+                .ifPresent(value -> paddedValues.put(key, value));
+          }
+        });
+    return paddedValues;
+  }
+
   static String getDirectory(Location file) {
     return file.uri().substring(0, file.uri().lastIndexOf('/'));
   }

@@ -8,6 +8,7 @@ import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.ValueRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,6 +21,14 @@ public interface InputSource {
   /** Returns the number of files that were not opened, because their directories are excluded. */
   default int countExcludedFiles() {
     return 0;
+  }
+
+  /**
+   * Returns, by the folded name of each integer column that only directories supply, one of its
+   * values that has a leading zero, if any has.
+   */
+  default Map<String, String> getPaddedValues() {
+    return Map.of();
   }
 
   /** Returns the size of all files. */

@@ -53,6 +53,8 @@ public final class ParquetSource implements InputSource {
   /** The columns that only directory names supply. */
   private final List<String> directoryNames = new ArrayList<>();
 
+  private final Map<String, String> paddedValues = new HashMap<>();
+
   /** Reads the footers of {@code objects}, which are the files at {@code locations}. */
   public ParquetSource(
       Environment environment,
@@ -218,6 +220,7 @@ public final class ParquetSource implements InputSource {
         directoryNames.add(column.name());
       }
     }
+    paddedValues.putAll(directories.findPaddedValues(directoryNames));
     files.replaceAll(
         file -> {
           Map<String, @Nullable String> values = new TreeMap<>();
@@ -380,6 +383,11 @@ public final class ParquetSource implements InputSource {
             column ->
                 files.stream().allMatch(file -> file.file().partitionValues().containsKey(column)))
         .toList();
+  }
+
+  @Override
+  public Map<String, String> getPaddedValues() {
+    return paddedValues;
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class TextSource implements InputSource {
   /** The directory columns that the files do not store. */
   private final List<String> directoryNames = new ArrayList<>();
 
+  private final Map<String, String> paddedValues;
   private final List<InputFile> files;
 
   /**
@@ -107,6 +108,7 @@ public final class TextSource implements InputSource {
       }
     }
     columns = List.copyOf(columnsByKey.values());
+    paddedValues = directories.findPaddedValues(directoryNames);
     Set<Location> roots = InputGlob.listRoots(locations);
     files =
         plainFiles.stream()
@@ -122,14 +124,17 @@ public final class TextSource implements InputSource {
     this.schema = schema;
     this.format = format;
     files = source.files;
+    paddedValues = source.paddedValues;
     directoryNames.addAll(source.directoryNames);
   }
 
   /**
-   * Returns this input with {@code typesByName} for its columns without a value. The workers still
-   * refuse any value in them.
+   * Returns this input with the types of {@code typedColumns} for its columns without a value. The
+   * workers still refuse any value in them.
    */
-  public TextSource withEmptyColumnTypes(Map<String, SqlType> typesByName) {
+  public TextSource withEmptyColumnTypes(List<Column> typedColumns) {
+    Map<String, SqlType> typesByName =
+        typedColumns.stream().collect(Collectors.toMap(Column::name, Column::type));
     return new TextSource(
         this,
         columns.stream()
@@ -220,6 +225,24 @@ public final class TextSource implements InputSource {
             format.timeZone(),
             format.dialects(),
             format.textReasons(),
+            format.canonicalPaths()));
+  }
+
+  /** Returns this CSV input, whose text column {@code name} is NULL for a quoted blank. */
+  public TextSource withParsedColumn(String name) {
+    Map<String, TextFormat.TextReason> textReasons = new TreeMap<>(format.textReasons());
+    textReasons.putIfAbsent(name, TextFormat.TextReason.PARSED);
+    return new TextSource(
+        this,
+        columns,
+        schema,
+        new TextFormat(
+            format.kind(),
+            format.options(),
+            format.columns(),
+            format.timeZone(),
+            format.dialects(),
+            textReasons,
             format.canonicalPaths()));
   }
 
@@ -346,6 +369,11 @@ public final class TextSource implements InputSource {
         .filter(source -> !source.listEmptyColumns().isEmpty());
   }
 
+  /** Returns whether a column or field has neither a value nor a type. */
+  public boolean hasUntypedColumn() {
+    return columns.stream().anyMatch(column -> column.type().containsType(SqlType.NULL::equals));
+  }
+
   private List<String> listEmptyColumns() {
     return schema.columns().stream()
         .filter(column -> column.type().containsType(SqlType.NULL::equals))
@@ -374,6 +402,11 @@ public final class TextSource implements InputSource {
     }
   }
 
+  /** Returns whether {@code failure} is DuckDB's refusal to combine text with another type. */
+  public static boolean isTextMismatch(StagewriteException failure) {
+    return TEXT_MISMATCH_PATTERN.matcher(String.valueOf(failure.getMessage())).find();
+  }
+
   private List<String> listHints(StagewriteException failure) {
     List<String> hints = new ArrayList<>();
     if (!listEmptyColumns().isEmpty()) {
@@ -384,7 +417,7 @@ public final class TextSource implements InputSource {
                   options.inputName(),
                   options.formatTypeArgument("COLUMN", "TYPE")));
     }
-    if (TEXT_MISMATCH_PATTERN.matcher(String.valueOf(failure.getMessage())).find()) {
+    if (isTextMismatch(failure)) {
       hints.add(
           "To read a column of input '%s' as text, pass %s."
               .formatted(options.inputName(), options.formatTypeArgument("COLUMN", "VARCHAR")));
@@ -427,6 +460,11 @@ public final class TextSource implements InputSource {
     return directoryNames.stream()
         .filter(name -> files.stream().allMatch(file -> file.partitionValues().containsKey(name)))
         .toList();
+  }
+
+  @Override
+  public Map<String, String> getPaddedValues() {
+    return paddedValues;
   }
 
   @Override

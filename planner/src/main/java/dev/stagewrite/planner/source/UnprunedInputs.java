@@ -15,7 +15,9 @@ import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
+import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.TextFormat;
+import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -104,10 +107,37 @@ public final class UnprunedInputs {
               sql,
               opened -> {
                 opened.putAll(sources);
+                opened.replaceAll(this::restoreEmptyTypes);
                 return planner.apply(opened);
               }));
     }
+    sources.replaceAll(this::restoreEmptyTypes);
     return sources;
+  }
+
+  /** Gives the columns of a text input that have no value the types that the job gave them. */
+  private InputSource restoreEmptyTypes(String name, InputSource source) {
+    return source instanceof TextSource text && text.hasUntypedColumn()
+        ? text.withEmptyColumnTypes(
+            findPlannedInput(() -> job, findStoredName(name))
+                .map(PinnedInput::columns)
+                .orElse(List.of()))
+        : source;
+  }
+
+  /** Returns the input {@code name} of the job that {@code loader} returns, without its files. */
+  public static Optional<PinnedInput> findPlannedInput(Supplier<Job> loader, String name) {
+    try {
+      return QueryPlan.of(loader.get()).inputs().stream()
+          .filter(input -> input.name().equals(name))
+          .findAny();
+    } catch (StagewriteException e) {
+      if (!e.getCode().isConclusive()) {
+        throw e;
+      }
+      // The job has no query, or its plan no longer exists.
+      return Optional.empty();
+    }
   }
 
   private Map<String, InputSource> pruneInputs(

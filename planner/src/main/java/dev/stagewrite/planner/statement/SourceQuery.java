@@ -46,7 +46,13 @@ public record SourceQuery(
             .orElse(List.of());
     return new SourceQuery(
         statement,
-        sources -> TextRetyper.retypeForQuery(engine, statement.sql(), tableColumns, sources),
+        sources ->
+            TextRetyper.retypeForQuery(
+                engine,
+                statement.sql(),
+                tableColumns,
+                sources,
+                /* checksTextCasts= */ request.inspection() == null),
         sources -> JsonColumns.convertResult(engine, statement, tableColumns, sources));
   }
 }

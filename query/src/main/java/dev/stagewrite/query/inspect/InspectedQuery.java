@@ -75,7 +75,8 @@ final class InspectedQuery {
       TruncatedSource.truncateColumns(
           sources, inputs -> TruncatingCasts.dropsAllNanoseconds(engine, sql, inputs));
     }
-    TextRetyper.retypeForQuery(engine, sql, List.of(), sources);
+    TextRetyper.retypeForQuery(
+        engine, sql, List.of(), sources, /* checksTextCasts= */ !request.inputs().isEmpty());
     return sources;
   }
 

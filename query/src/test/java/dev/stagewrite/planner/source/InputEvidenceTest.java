@@ -223,6 +223,7 @@ class InputEvidenceTest extends InputTestBase {
         List.of(
             "n::INTEGER",
             "n::DECIMAL(9,2)",
+            "n * n * n",
             "d::DECIMAL(9,2)",
             "d::DECIMAL(9,3)",
             "d::INTEGER",

@@ -1,16 +1,20 @@
 package dev.stagewrite.sql.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.pipeline.RewritePipeline;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A JSON lookup returns each number as its document has it. */
 class JsonNumberGuardTest {
@@ -59,6 +63,11 @@ class JsonNumberGuardTest {
           j['o']['l'][0]                            | 0.00000010
           j ->> '$.o.l[*]'                          | [0.00000010, 2.0, 3]
           json_extract(j, ['fee', 'code'])          | [0.10, "1.50"]
+          j.fee::JSON                               | 0.10
+          (j ->> '$.o.l[*]')::VARCHAR[]             | [0.00000010, 2.0, 3]
+          [x.o.n FOR x IN [j]]                      | [-12345678901234567.89]
+          [x['o'].l[0] FOR x IN [j]]                | [0.00000010]
+          [concat(x.d.fee, x.k[1]) FOR x IN [{'d': j, 'k': [7]}]] | [0.107]
           json_value(j, '$.fee')                    | 0.10
           s ->> 'n'                                 | 12345678901234567.89
           list_transform([j], lambda x: x ->> 'fee') | [0.10]
@@ -74,5 +83,44 @@ class JsonNumberGuardTest {
     assertThat(engine.query(result.getSql(), row -> row.getString(1)))
         .containsExactly(expectedText);
     assertThat(JsonNumberGuard.rewriteQuery(result).getSql()).isEqualTo(result.getSql());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "json({'a': j -> 'o'}) ->> '$.a.n'",
+        "json(part) ->> '$.a.n'",
+        "part ->> '$.a.n'",
+        "CASE WHEN struct_extract_at(part, 1) IS NOT NULL THEN part ->> '$.a.n' END",
+        "json_object('k', (j -> 'o')::STRUCT(n JSON, l JSON)) ->> '$.k.n'",
+        "(part ->> '$.*.n')[1]"
+      })
+  void structWithJsonKeepsItsNumbers(String expression) {
+    assertThat(evaluateExpression(expression)).containsExactly("-12345678901234567.89");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s::VARIANT",
+        "[%s]::VARIANT",
+        "list_transform([%s], lambda x: x::VARIANT)",
+        "list_transform([%s], lambda x: to_json({'a': x}))",
+        "list_transform([%s], lambda x: json({'a': x}))",
+        "list_transform([%s], lambda x: {'a': x}::JSON)"
+      })
+  void failsOnlyOnNumberThatWouldBeRounded(String template) {
+    assertThat(evaluateExpression(template.formatted("(j -> 'plain')")).get(0)).contains("1.5");
+    assertThatThrownBy(() -> evaluateExpression(template.formatted("(j -> 'o')")))
+        .hasMessageContaining("12345678901234567.89 would be rounded");
+  }
+
+  private static List<String> evaluateExpression(String expression) {
+    String sql =
+        "SELECT (%s)::VARCHAR FROM (SELECT j, {'a': j -> 'o'} AS part FROM t)"
+            .formatted(expression);
+    AnalysisContext context =
+        new AnalysisContext(engine, sql, Map.of("t", engine.describeQuery("FROM t")));
+    return engine.query(RewritePipeline.rewriteQuery(context).getSql(), row -> row.getString(1));
   }
 }

@@ -168,6 +168,7 @@ public final class CsvCellConverter {
     int end = record.getEnd(cell);
     if (column.type().getKind() == SqlType.Kind.VARCHAR) {
       if (textReason != null
+          && textReason != TextFormat.TextReason.PARSED
           && !isSortableTime(bytes, start, end)
           && spellings.findSpelling(bytes, start, end) == null) {
         return false;

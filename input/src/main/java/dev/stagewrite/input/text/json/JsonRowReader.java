@@ -53,7 +53,7 @@ public final class JsonRowReader implements RowReader {
       outputFields.add(field);
     }
     lines = new JsonLines(file);
-    converter = new JsonValueConverter(options, lines, format);
+    converter = new JsonValueConverter(file, lines, format);
   }
 
   @Override

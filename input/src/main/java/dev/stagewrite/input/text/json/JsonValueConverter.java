@@ -13,6 +13,7 @@ import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.CanonicalText;
 import dev.stagewrite.input.text.PlainValues;
 import dev.stagewrite.input.text.RecordBuffer;
+import dev.stagewrite.input.text.TextFile;
 import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.input.text.ValueConversions;
 import dev.stagewrite.input.text.ValueFormat;
@@ -35,6 +36,7 @@ final class JsonValueConverter {
   private static final Pattern AMBIGUOUS_COMMA_PATTERN = Pattern.compile("[-−+]?\\d{1,3},\\d{3}");
   private static final Pattern ESCAPE_PATTERN = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|.)");
 
+  private final TextFile file;
   private final TextOptions options;
   private final Set<String> declaredNames;
   private final JsonLines lines;
@@ -42,8 +44,9 @@ final class JsonValueConverter {
   private final List<List<String>> canonicalPaths;
   private final Map<SqlType, Map<String, Integer>> indexesByStruct = new HashMap<>();
 
-  JsonValueConverter(TextOptions options, JsonLines lines, TextFormat format) {
-    this.options = options;
+  JsonValueConverter(TextFile file, JsonLines lines, TextFormat format) {
+    this.file = file;
+    options = file.getOptions();
     declaredNames = Set.copyOf(options.listDeclaredColumns());
     this.lines = lines;
     timeZone = format.timeZone();
@@ -79,7 +82,9 @@ final class JsonValueConverter {
     if (!canonicalPaths.isEmpty()
         && CanonicalText.isRespelled(type, text)
         && canonicalPaths.contains(getPath(parser))) {
-      throw new JsonLines.MismatchException(CanonicalText.describeAmbiguity(options, column, text));
+      // An error row would be missing from this statement, and be no error for another.
+      throw file.createFailure(
+          lines.getOffset(), CanonicalText.describeAmbiguity(options, column, text));
     }
     byte[] bytes = text.getBytes(UTF_8);
     if (bytes.length > 0 && PlainValues.isPlain(type, bytes, 0, bytes.length, '.')) {

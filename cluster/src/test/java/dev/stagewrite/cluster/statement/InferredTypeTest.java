@@ -1,0 +1,115 @@
+package dev.stagewrite.cluster.statement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.stagewrite.core.storage.Location;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A result does not depend on the other cells or directories of a feed. */
+class InferredTypeTest extends AssignmentTestBase {
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE ns.u AS SELECT code::VARCHAR AS code FROM feed; FROM ns.u",
+        "INSERT INTO ns.t SELECT concat('', code) FROM feed; FROM ns.t",
+        "MERGE INTO ns.t USING feed ON t.code = '' || feed.code WHEN NOT MATCHED THEN INSERT VALUES ('' || feed.code); FROM ns.t",
+        "SELECT code::VARCHAR FROM feed"
+      })
+  void textOfCodeDoesNotDependOnOtherCells(String sql) throws IOException {
+    run("CREATE TABLE ns.t (code VARCHAR)");
+    for (String other : List.of("8471.41", "8471", "12E3")) {
+      writeFeed("csv", "id,code\n1,8471.3\n2," + other + "\n");
+      assertThatThrownBy(() -> run(sql))
+          .hasMessageContainingAll("would change '", "feed.type.code=VARCHAR");
+    }
+
+    writeFeed("csv", "id,code\n1,8471.3\n");
+    assertThat(run(sql)).isEqualTo("[[8471.3]]");
+  }
+
+  @Test
+  void respelledCodeIsNoErrorRow() throws IOException {
+    writeFeed("jsonl", "{\"code\": 8471.3}\n{\"code\": 8471.41}\n");
+    jsonOptions = Map.of("feed", List.of("error-column=error"));
+
+    assertThatThrownBy(() -> run("SELECT code::VARCHAR FROM feed WHERE error IS NULL"))
+        .hasMessageContaining("would change '8471.3'");
+  }
+
+  @Test
+  void quotedBlankIsNullInNumberAndTextInText() throws IOException {
+    writeFeed("csv", "id,depot,note\n1,\"007\",a\n2,\"  \",\" \"\n");
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (id BIGINT, depot INTEGER, note VARCHAR);
+                INSERT INTO ns.t FROM feed;
+                SELECT depot, length(note) FROM ns.t ORDER BY id"""))
+        .isEqualTo("[[7, 1], [null, 1]]");
+  }
+
+  @Test
+  void amountIsPrintedWithScaleOfItsType() throws IOException {
+    writeFeed("csv", "id,amount\n1,7.5\n2,7.25\n");
+
+    assertThat(run("SELECT 'EUR ' || amount, amount FROM feed ORDER BY id"))
+        .isEqualTo("[[EUR 7.50, 7.50], [EUR 7.25, 7.25]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sum(id) FROM feed WHERE code IN (FROM ns.s)                                  | [[1]]
+          SELECT coalesce(code, name), id + 1 FROM feed, ns.s ORDER BY id                     | [[8471.3, 2], [8471.30, 3]]
+          INSERT INTO ns.s SELECT code FROM feed WHERE code NOT IN (FROM ns.s); SELECT max(name) FROM ns.s | [[8471.30]]
+          DELETE FROM ns.s WHERE name IN (SELECT code FROM feed); SELECT count(*) FROM ns.s   | [[0]]
+          """)
+  void numberBesideTextKeepsItsCharacters(String sql, String expected) throws IOException {
+    writeFeed("csv", "id,code\n1,8471.3\n2,8471.30\n");
+    run("CREATE TABLE ns.s AS SELECT '8471.3' AS name");
+
+    assertThat(run(sql)).isEqualTo(expected);
+    assertThatThrownBy(() -> run("SELECT max(code) FROM feed WHERE code IN (FROM ns.s)"))
+        .hasMessageContaining("also uses its inferred type");
+  }
+
+  @Test
+  void refusesPaddedDirectoryNumberForText() throws IOException {
+    Path feed = Files.createTempDirectory(directory, "feed");
+    for (String month : List.of("01", "2")) {
+      Files.writeString(
+          Files.createDirectory(feed.resolve("month=" + month)).resolve("0.csv"), "id\n1\n");
+    }
+    inputs = Map.of("feed", List.of(Location.of(feed)));
+    run("CREATE TABLE ns.t (id INTEGER, label VARCHAR, month INTEGER)");
+    String sql = "INSERT INTO ns.t SELECT id, %s, month FROM feed; FROM ns.t ORDER BY month";
+
+    assertThatThrownBy(() -> run(sql.formatted("month"))).hasMessageContaining("month=01");
+    assertThat(run(sql.formatted("lpad(month::VARCHAR, 2, '0')")))
+        .isEqualTo("[[1, 01, 1], [1, 02, 2]]");
+  }
+
+  @Test
+  void emptyColumnKeepsTypeOfTableAfterDelete() throws IOException {
+    String sql = "CREATE OR REPLACE TABLE ns.t AS SELECT id, due_on + 30 AS remind_on FROM feed;";
+    writeFeed("csv", "id,due_on\n1,2027-01-05\n2,2027-01-06\n");
+    run(sql + "DELETE FROM ns.t WHERE id = 1");
+    writeFeed("csv", "id,due_on\n1,\n");
+
+    assertThat(run(sql + "SELECT typeof(remind_on) FROM ns.t")).isEqualTo("[[DATE]]");
+  }
+}
