@@ -23,6 +23,7 @@ final class ElectionTrigger {
   private final Comparator<Map.Entry<Integer, ReplicaStatus>> candidateOrder;
   private int unreachablePollCount;
   private int candidatePollCount;
+  private boolean isLeaderSlow;
 
   ElectionTrigger(Topology topology, int groupIndex) {
     this.groupIndex = groupIndex;
@@ -34,13 +35,18 @@ final class ElectionTrigger {
             .thenComparingInt(candidate -> -members.indexOf(candidate.getKey()));
   }
 
+  /** A slow leader counts as an unreachable one. */
+  void setLeaderSlow(boolean isSlow) {
+    isLeaderSlow = isSlow;
+  }
+
   /** Is called at every poll, with the statuses of the members that respond. */
   void checkLeader(RaftMember member, Map<Integer, ReplicaStatus> peers) {
     // A leader that sends heartbeats but accepts no connection cannot serve the other nodes.
     int leaderIndex = member.findLeader().orElse(nodeIndex);
     unreachablePollCount =
         leaderIndex == nodeIndex || peers.containsKey(leaderIndex) ? 0 : unreachablePollCount + 1;
-    member.setLeaderUnreachable(unreachablePollCount >= UNREACHABLE_POLL_LIMIT);
+    member.setLeaderUnreachable(isLeaderSlow || unreachablePollCount >= UNREACHABLE_POLL_LIMIT);
     candidatePollCount = member.isCandidate() ? candidatePollCount + 1 : 0;
     ReplicaStatus own = member.getStatus();
     try {

@@ -1,5 +1,7 @@
 package dev.stagewrite.store.raft;
 
+import java.util.function.IntFunction;
+import java.util.concurrent.CompletableFuture;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
@@ -40,6 +42,7 @@ public final class Replica implements AutoCloseable {
   private final int groupIndex;
   private final List<Integer> otherMembers;
   private final BodyListener bodyListener;
+  private final IntFunction<CompletableFuture<?>> sendDataProbe;
   private final Path directory;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final LeaderBalancer balancer;
@@ -52,7 +55,9 @@ public final class Replica implements AutoCloseable {
   private volatile String replacementProblem = "";
   private ReplacementRule replacementRule = new ReplacementRule();
 
-  public Replica(ReplicaEnvironment environment, int groupIndex, BodyListener bodyListener) {
+  /** {@code sendDataProbe} calls a member's data port from an event loop that serves requests. */
+  public Replica(ReplicaEnvironment environment, int groupIndex, BodyListener bodyListener, IntFunction<CompletableFuture<?>> sendDataProbe) {
+    this.sendDataProbe = sendDataProbe;
     this.environment = environment;
     this.groupIndex = groupIndex;
     this.bodyListener = bodyListener;
@@ -242,6 +247,9 @@ public final class Replica implements AutoCloseable {
             environment.directory(),
             otherMembers.size(),
             environment.settings().retainedEntryCount());
+    LatencyMonitor latencies =
+        new LatencyMonitor(
+            otherMembers, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), sendDataProbe);
     for (long pollCount = 0; waitWhileOpen(POLL_INTERVAL_MILLIS); pollCount++) {
       current.checkStorage();
       if (pollCount % POLLS_PER_SAVE == 0) {
@@ -250,6 +258,7 @@ public final class Replica implements AutoCloseable {
       ReplicaStatus own = current.getStatus();
       Map<Integer, ReplicaStatus> statuses =
           poller.pollStatuses(own.leaderSilenceMillis() >= ElectionTrigger.ELECTION_TIMEOUT_MILLIS);
+      checkLatencies(current, latencies, trigger);
       trigger.checkLeader(current, statuses);
       lagMonitor.recordProgress(current.getLastApplied().getIndex(), statuses.values());
       reclaimer.reclaimSpace(current, statuses.values());
@@ -258,11 +267,21 @@ public final class Replica implements AutoCloseable {
           || reclaimer.isLogTooLong(current, intervalBytes)) {
         current.compactLog(intervalBytes);
       }
+      // To a slow node all members seem slow, and it must not take its group back.
       if (balancer.shouldRequestLeadership(
-          current.isLeader(), bodyListener.isRepairing(), own, statuses)) {
+          current.isLeader(), bodyListener.isRepairing(), own, latencies.areAllMembersSlow() ? Map.of() : statuses)) {
         current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));
       }
       diskMonitor.checkDisk(current, statuses);
+    }
+  }
+
+  private void checkLatencies(RaftMember current, LatencyMonitor latencies, ElectionTrigger trigger) {
+    boolean wasLeaderSlow = latencies.isLeaderSlow();
+    latencies.pollMembers(current.findLeader());
+    trigger.setLeaderSlow(latencies.isLeaderSlow());
+    if (latencies.isLeaderSlow() && !wasLeaderSlow) {
+      LOGGER.warn("group={} has a slow leader; latencies by node: {}", groupIndex, latencies);
     }
   }
 

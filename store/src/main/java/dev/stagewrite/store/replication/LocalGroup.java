@@ -38,16 +38,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A group of which this node is a member. Serves the calls of this node and of its peers. */
 final class LocalGroup implements AutoCloseable {
-  private static final long CONFIRMATION_HEDGE_DELAY_MILLIS = 20;
-  private static final long CONFIRMATION_TIMEOUT_MILLIS = 2000;
   private static final long RELAY_TIMEOUT_MILLIS = 1000;
   private final BodyEnvironment environment;
   private final int groupIndex;
-  private final PeerClient client;
   private final GroupBodies bodies;
   private final BodyMaintenance maintenance;
   private final Replica replica;
-  private final @Nullable HedgedCaller followerCaller;
+  private final @Nullable TermConfirmer termConfirmer;
 
   LocalGroup(
       ReplicaEnvironment replicaEnvironment,
@@ -58,19 +55,35 @@ final class LocalGroup implements AutoCloseable {
       throws IOException {
     this.environment = environment;
     this.groupIndex = groupIndex;
-    this.client = client;
     BodyFiles files = new BodyFiles(environment.directory().getGroupDirectory(groupIndex));
     bodies = new GroupBodies(environment, groupIndex, files);
     maintenance =
         new BodyMaintenance(
             environment, groupIndex, context, replicaEnvironment.settings(), files, bodies);
-    replica = new Replica(replicaEnvironment, groupIndex, maintenance);
+    replica = new Replica(replicaEnvironment, groupIndex, maintenance, member -> probeDataPort(context, client, member));
     List<Integer> followers = environment.topology().getOtherMembers(groupIndex);
-    followerCaller =
+    termConfirmer =
         followers.isEmpty()
             ? null
-            : new HedgedCaller(
-                TimeSource.of(environment.vertx()), followers, CONFIRMATION_HEDGE_DELAY_MILLIS);
+            : new TermConfirmer(
+                TimeSource.of(environment.vertx()), replicaEnvironment.raftContext(), followers,
+                follower -> requestTerm(replicaEnvironment.raftClient(), follower));
+  }
+
+  private Future<Long> requestTerm(PeerClient client, int member) {
+    return client
+        .callPeer(member, PeerOperation.GET_TERM, groupIndex, Buffer.buffer())
+        .map(response -> response.getLong(0));
+  }
+
+  private CompletableFuture<Long> probeDataPort(Context context, PeerClient client, int member) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    context.runOnContext(
+        unused ->
+            requestTerm(client, member)
+                .onSuccess(result::complete)
+                .onFailure(result::completeExceptionally));
+    return result;
   }
 
   void startGroup() {
@@ -210,23 +223,13 @@ final class LocalGroup implements AutoCloseable {
 
   private Future<Void> confirmTerm(ReadRequest request, long term) {
     Long senderTerm = request.senderTerm();
-    if (followerCaller == null
+    if (termConfirmer == null
         || (request.senderIndex() != environment.topology().nodeIndex()
             && senderTerm != null
             && senderTerm <= term)) {
       return Future.succeededFuture();
     }
-    return followerCaller.callOnce(
-        CONFIRMATION_TIMEOUT_MILLIS,
-        (follower, progressListener) ->
-            client
-                .callPeer(follower, PeerOperation.GET_TERM, groupIndex, Buffer.buffer())
-                .compose(
-                    response ->
-                        response.getLong(0) <= term
-                            ? Future.succeededFuture()
-                            : Future.failedFuture(
-                                Failures.createUnavailable("term " + term + " has ended"))));
+    return termConfirmer.confirmTerm(term);
   }
 
   /** Returns this replica's term, or null while it is recovering. */

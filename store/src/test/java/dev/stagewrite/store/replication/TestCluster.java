@@ -71,7 +71,7 @@ final class TestCluster implements AutoCloseable {
 
   private record Node(Vertx vertx, ReplicatedStore store) {}
 
-  private record Link(int source, int target, TcpProxy proxy) {}
+  private record Link(int source, int target, boolean isData, TcpProxy proxy) {}
 
   private final Path root;
   private final int nodeCount;
@@ -92,6 +92,7 @@ final class TestCluster implements AutoCloseable {
               new Link(
                   source,
                   target,
+                  offset == 1,
                   new TcpProxy(
                       getPort(source, target) + offset, getPort(target, target) + offset)));
         }
@@ -179,6 +180,13 @@ final class TestCluster implements AutoCloseable {
   void blockIncomingCalls(int node) {
     links.stream()
         .filter(link -> link.target() == node)
+        .forEach(link -> link.proxy().setBlocked(true));
+  }
+
+  /** Like {@link #blockIncomingCalls}, but the Raft port stays reachable. */
+  void blockDataPort(int node) {
+    links.stream()
+        .filter(link -> link.target() == node && link.isData())
         .forEach(link -> link.proxy().setBlocked(true));
   }
 
