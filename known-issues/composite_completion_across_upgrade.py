@@ -1,6 +1,7 @@
 """A completion with a composite checksum that 0.2.0 served gets 404 when it is repeated.
 
-The object does not store that checksum, so this release cannot confirm it.
+Neither the object nor the request has the parts' checksums, so this release cannot
+confirm it.
 Control: the current release serves both requests.
 """
 

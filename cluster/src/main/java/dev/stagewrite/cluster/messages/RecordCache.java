@@ -3,7 +3,7 @@ package dev.stagewrite.cluster.messages;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.storage.InterceptingObjectStore;
+import dev.stagewrite.core.storage.DelegatingObjectStore;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
  * the start of each query stage (journal/fixed-cost.md). Each of these keys contains a plan id or a
  * generation, so none is ever reused. Thread-safe.
  */
-public final class RecordCache extends InterceptingObjectStore {
+public final class RecordCache extends DelegatingObjectStore {
   private static final Pattern IMMUTABLE_KEY =
       Pattern.compile(
           "/_jobs/[^/]+/(plans/[^/]+/(plan|batches-0)|stages/[^/]+|exchange/[^/]+/index-\\d+)$");
@@ -32,7 +32,6 @@ public final class RecordCache extends InterceptingObjectStore {
   private static final int CAPACITY_BYTES = 16 << 20;
   private static final Duration RETENTION = Duration.ofSeconds(10);
 
-  private final ObjectStore delegate;
   private final Cache<Location, CachedRecord> records =
       Caffeine.newBuilder()
           .maximumWeight(CAPACITY_BYTES)
@@ -45,7 +44,7 @@ public final class RecordCache extends InterceptingObjectStore {
   public record CachedRecord(Location location, StoredObject object) {}
 
   public RecordCache(ObjectStore delegate) {
-    this.delegate = delegate;
+    super(delegate);
   }
 
   /** Adds records that another process wrote. */
@@ -59,11 +58,6 @@ public final class RecordCache extends InterceptingObjectStore {
     return records.asMap().values().stream()
         .filter(record -> prefix.relativize(record.location()).isPresent())
         .toList();
-  }
-
-  @Override
-  protected ObjectStore findPlacementStore(Location location) {
-    return delegate;
   }
 
   @Override

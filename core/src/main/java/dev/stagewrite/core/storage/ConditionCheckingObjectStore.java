@@ -12,15 +12,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Before the first write to a bucket, checks that it enforces both conditional headers. */
-public final class ConditionCheckingObjectStore extends InterceptingObjectStore {
+public final class ConditionCheckingObjectStore extends DelegatingObjectStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConditionCheckingObjectStore.class);
   // Cleanup may delete a probe during the check, and the store then rightly accepts If-None-Match.
   private static final int ATTEMPT_COUNT = 3;
-  private final ObjectStore delegate;
   private final Set<String> checkedBuckets = ConcurrentHashMap.newKeySet();
 
   public ConditionCheckingObjectStore(ObjectStore delegate) {
-    this.delegate = delegate;
+    super(delegate);
   }
 
   @Override
@@ -30,11 +29,6 @@ public final class ConditionCheckingObjectStore extends InterceptingObjectStore 
       checkBucket(location);
     }
     return request.apply(delegate);
-  }
-
-  @Override
-  protected ObjectStore findPlacementStore(Location location) {
-    return delegate;
   }
 
   private synchronized void checkBucket(Location location) {

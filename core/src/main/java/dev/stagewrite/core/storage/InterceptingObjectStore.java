@@ -8,7 +8,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Passes every request through one method, which chooses the store and decides how to call it. */
+/**
+ * Passes every request through one method, which chooses the store and decides how to call it. A
+ * wrapper of one store extends {@link DelegatingObjectStore}.
+ */
 public abstract class InterceptingObjectStore implements ObjectStore {
   /** The kinds of request. */
   public enum Operation {

@@ -2,8 +2,10 @@ package dev.stagewrite.core.storage;
 
 import dev.stagewrite.core.Sleeper;
 import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -25,8 +27,13 @@ final class RequestPacer {
   private final Sleeper sleeper;
   private final RandomGenerator random;
 
-  /** Held by the thread that is next. */
-  private final ReentrantLock queue = new ReentrantLock(true);
+  private record Waiter(long callStartNanos, CountDownLatch turn) {}
+
+  // Both are guarded by this.
+  private final Queue<Waiter> queue =
+      new PriorityQueue<>(
+          (first, second) -> Long.signum(first.callStartNanos() - second.callStartNanos()));
+  private boolean isTurnTaken;
 
   private volatile long intervalNanos;
   private volatile long increasedAtNanos;
@@ -48,12 +55,15 @@ final class RequestPacer {
     return intervalNanos > 0 && nanoClock.getAsLong() - increasedAtNanos < REFUSAL_MEMORY_NANOS;
   }
 
-  /** Returns when the calling thread may send its request. Threads return in order of arrival. */
-  void waitForPermit() throws InterruptedException {
+  /**
+   * Returns when the calling thread may send its request. The call that started first is next, so a
+   * refused call does not wait for the whole queue again.
+   */
+  void waitForPermit(long callStartNanos) throws InterruptedException {
     if (!isActive()) {
       return;
     }
-    queue.lockInterruptibly();
+    waitForTurn(new Waiter(callStartNanos, new CountDownLatch(1)));
     try {
       if (isActive()) {
         long jitteredNanos = (long) (intervalNanos * random.nextDouble(0.5, 1.5));
@@ -64,7 +74,37 @@ final class RequestPacer {
         startedAtNanos = nanoClock.getAsLong();
       }
     } finally {
-      queue.unlock();
+      endTurn();
+    }
+  }
+
+  private void waitForTurn(Waiter waiter) throws InterruptedException {
+    synchronized (this) {
+      if (!isTurnTaken) {
+        isTurnTaken = true;
+        return;
+      }
+      queue.add(waiter);
+    }
+    try {
+      waiter.turn().await();
+    } catch (InterruptedException e) {
+      cancelWait(waiter);
+      throw e;
+    }
+  }
+
+  private synchronized void cancelWait(Waiter waiter) {
+    if (!queue.remove(waiter)) {
+      endTurn();
+    }
+  }
+
+  private synchronized void endTurn() {
+    Waiter next = queue.poll();
+    isTurnTaken = next != null;
+    if (next != null) {
+      next.turn().countDown();
     }
   }
 

@@ -9,17 +9,16 @@ import java.util.regex.Pattern;
  * Refuses every request outside a list of locations. Unlike a check of a job's options, that also
  * covers the files that an input's manifests or symbolic links name.
  */
-final class RestrictedObjectStore extends InterceptingObjectStore {
+final class RestrictedObjectStore extends DelegatingObjectStore {
   private static final Pattern PARENT_SEGMENT = Pattern.compile("/\\.\\.(/|$)");
 
-  private final ObjectStore delegate;
   private final List<Location> allowedLocations;
   private final boolean allowsAllBuckets;
 
   RestrictedObjectStore(
       ObjectStore delegate, List<Location> allowedLocations, boolean allowsAllBuckets) {
+    super(delegate);
     this.allowsAllBuckets = allowsAllBuckets;
-    this.delegate = delegate;
     this.allowedLocations = allowedLocations.stream().map(Location::resolveLinks).toList();
   }
 
@@ -28,11 +27,6 @@ final class RestrictedObjectStore extends InterceptingObjectStore {
       Operation operation, Location location, Function<ObjectStore, T> request) {
     checkAllowed(location);
     return request.apply(delegate);
-  }
-
-  @Override
-  protected ObjectStore findPlacementStore(Location location) {
-    return delegate;
   }
 
   @Override

@@ -44,6 +44,9 @@ final class S3Call {
   /** The error statuses that give an empty result. */
   Set<Integer> expectedStatuses = Set.of();
 
+  /** Whether the last response had a header that no gateway adds. */
+  boolean hasStoreResponse;
+
   private S3Call(String method, Location location, String key) {
     this.method = method;
     this.location = location;
@@ -94,10 +97,18 @@ final class S3Call {
     if (content.bypassesCache()) {
       hints.put("x-stagewrite-cache", "bypass");
     }
-    if (location.uri().endsWith(ObjectStore.SINGLE_COPY_SUFFIX)) {
+    if (isSingleCopy(location)) {
       hints.put("x-stagewrite-copies", "1");
     }
     return hints;
+  }
+
+  boolean isSingleCopy() {
+    return !key.isEmpty() && isSingleCopy(location);
+  }
+
+  private static boolean isSingleCopy(Location location) {
+    return location.uri().endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
   }
 
   boolean allowsAbandonment() {

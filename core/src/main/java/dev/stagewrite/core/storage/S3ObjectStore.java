@@ -11,10 +11,10 @@ import java.net.URI;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.hc.client5.http.utils.DateUtils;
@@ -109,8 +109,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     if (location.getKey().isEmpty()) {
       return Optional.empty();
     }
-    return transport.sendCall(
-        S3Call.ofObject("HEAD", location).expectStatuses(404),
+    return sendHead(
+        location,
         (response, body) ->
             new ObjectInfo(
                 location,
@@ -120,9 +120,18 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public Optional<Duration> findObjectAge(Location location) {
-    return transport.sendCall(
-        S3Call.ofObject("HEAD", location).expectStatuses(404),
-        (response, body) -> computeAge(name -> getHeader(response, name)));
+    return sendHead(location, (response, body) -> computeAge(name -> getHeader(response, name)));
+  }
+
+  private <T> Optional<T> sendHead(Location location, S3Call.ResponseReader<T> reader) {
+    return HeadRequest.sendRequest(
+        this,
+        location,
+        () -> {
+          S3Call call = S3Call.ofObject("HEAD", location).expectStatuses(404);
+          Optional<T> value = transport.sendCall(call, reader);
+          return new HeadRequest.Result<>(value, call.hasStoreResponse);
+        });
   }
 
   /** Returns a lower bound of an object's age. Both headers are truncated to whole seconds. */
@@ -188,28 +197,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** Leaves this rare case to the SDK, with another node after each failure. */
   private Optional<String> putMultipartObject(
       Location location, Payload payload, WriteCondition condition) {
-    AtomicInteger endpointIndex = new AtomicInteger(PlacementHint.computeKeyHash(location));
-    return RetryPolicy.ofTimeout(settings.retryTimeout())
-        .retryOn(
-            ErrorCode.STORE_UNAVAILABLE,
-            () -> {
-              URI endpoint =
-                  settings
-                      .endpoints()
-                      .get(
-                          Math.floorMod(
-                              endpointIndex.getAndIncrement(), settings.endpoints().size()));
-              // The store answers a completion only after it has copied the parts.
-              Duration timeout =
-                  settings
-                      .stallTimeout()
-                      .multipliedBy(1 + payload.getSizeBytes() / COPIED_BYTES_PER_TIMEOUT);
-              try (SdkObjectStore node =
-                  new SdkObjectStore(
-                      settings.withEndpoint(endpoint, timeout), SdkOptions.DEFAULT)) {
-                return node.putObject(location, payload, condition);
-              }
-            });
+    List<URI> endpoints = new ArrayList<>(settings.endpoints());
+    Collections.rotate(endpoints, PlacementHint.computeKeyHash(location));
+    // The store answers a completion only after it has copied the parts.
+    Duration timeout =
+        settings.stallTimeout().multipliedBy(1 + payload.getSizeBytes() / COPIED_BYTES_PER_TIMEOUT);
+    try (SdkObjectStore nodes =
+        new SdkObjectStore(settings.withEndpoints(endpoints, timeout), SdkOptions.DEFAULT)) {
+      return nodes.putObject(location, payload, condition);
+    }
   }
 
   @Override

@@ -72,9 +72,7 @@ final class S3Router {
 
   /** Returns whether {@code call} is a large transfer that another replica could serve. */
   private boolean isMovable(S3Call call) {
-    return endpointCount > 1
-        && S3Transport.isLargeTransfer(call)
-        && !call.key.endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
+    return endpointCount > 1 && S3Transport.isLargeTransfer(call) && !call.isSingleCopy();
   }
 
   private S3Endpoint chooseEndpoint(List<S3Endpoint> endpoints, S3Call call, History history) {
@@ -84,11 +82,10 @@ final class S3Router {
     // Multipart uploads and their parts are not stored under the key of the object.
     boolean hasPlacement = !call.key.isEmpty() && call.parameters.isEmpty();
     // Any replica transfers a body equally well, but a single copy is written and read at the
-    // leader.
-    // Other requests batch best there.
+    // leader. Other requests batch best there.
     boolean mayTransferBody =
         (call.method.equals("GET") || call.writtenBytes > S3Transport.BUFFER_BYTES)
-            && !call.key.endsWith(ObjectStore.SINGLE_COPY_SUFFIX);
+            && !call.isSingleCopy();
     int keyHash = PlacementHint.computeKeyHash(call.location);
     boolean isMovable = isMovable(call);
     boolean isBalancedUpload = isBalancedUpload(call);

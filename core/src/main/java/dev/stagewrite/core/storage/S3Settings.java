@@ -129,9 +129,9 @@ public record S3Settings(
         sizeBytes);
   }
 
-  S3Settings withEndpoint(URI endpoint, Duration newStallTimeout) {
+  S3Settings withEndpoints(List<URI> newEndpoints, Duration newStallTimeout) {
     return new S3Settings(
-        List.of(endpoint),
+        newEndpoints,
         region,
         credentials,
         trustedCertificates,

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -58,8 +59,14 @@ final class S3Transport implements AutoCloseable {
   /** Lets a node queue or refuse a transfer that would only slow the others. */
   private static final String PACED_HEADER = "x-stagewrite-paced";
 
+  /** With the next one, lets a node serve clients fairly, and their calls in order. */
+  private static final String CLIENT_HEADER = "x-stagewrite-client";
+
+  private static final String WAITED_HEADER = "x-stagewrite-waited-ms";
+
   /** What the earlier attempts of one call have found. */
   private static final class Attempts {
+    final long startNanos = System.nanoTime();
     final Set<S3Endpoint> untrustedEndpoints = new HashSet<>();
     @Nullable StagewriteException lastFailure;
     int failureCount;
@@ -77,6 +84,7 @@ final class S3Transport implements AutoCloseable {
   private final RetryPolicy retryPolicy;
   private final Map<String, List<S3Endpoint>> endpointsByBucket = new ConcurrentHashMap<>();
   private final S3Router router;
+  private final String clientId = Long.toHexString(new Random().nextLong());
   private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
   private final RecentLatency recentLatency = new RecentLatency(System::nanoTime);
 
@@ -162,7 +170,7 @@ final class S3Transport implements AutoCloseable {
                 || hasLargeBody(call)
                 || attempts.lastFailure instanceof OverloadException);
     if (isPaced && endpoint.pacer.isActive()) {
-      waitForPermit(endpoint, call);
+      waitForPermit(endpoint, call, attempts);
     }
     // A refusal then costs no bandwidth.
     call.expectsContinue |= hasLargeBody(call) && endpoint.pacer.hasRecentRefusal();
@@ -196,11 +204,11 @@ final class S3Transport implements AutoCloseable {
     }
   }
 
-  private static void waitForPermit(S3Endpoint endpoint, S3Call call) {
+  private static void waitForPermit(S3Endpoint endpoint, S3Call call, Attempts attempts) {
     // A waiting request counts, so that later ones prefer another replica.
     endpoint.activeRequestCount.incrementAndGet();
     try {
-      endpoint.pacer.waitForPermit();
+      endpoint.pacer.waitForPermit(attempts.startNanos);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StagewriteException(ErrorCode.FAILURE, call + " was interrupted", e);
@@ -252,6 +260,9 @@ final class S3Transport implements AutoCloseable {
     HttpUriRequestBase request = endpoint.signer.signCall(call, endpoint.bucketUri, signedAt);
     if (isLargeTransfer(call)) {
       request.addHeader(PACED_HEADER, "1");
+      request.addHeader(CLIENT_HEADER, clientId);
+      request.addHeader(
+          WAITED_HEADER, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - attempts.startNanos));
     }
     // A first timeout can be an election behind a healthy node, and the retry can reach the paused
     // one.
@@ -372,6 +383,7 @@ final class S3Transport implements AutoCloseable {
 
   private void recordResponse(
       S3Endpoint endpoint, S3Call call, ClassicHttpResponse response, long latencyNanos) {
+    call.hasStoreResponse = HeadRequest.isStoreResponse(response::containsHeader);
     boolean isFirstHint = endpoint.getPlacement().groupCount() == 0;
     endpoint.recordPlacement(response);
     if (isFirstHint) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * files that manifests, views, checks or links name. It sends the requests for a catalog table's
  * files with what the catalog has granted to that job.
  */
-public final class ScopedStore extends InterceptingObjectStore {
+public final class ScopedStore extends DelegatingObjectStore {
   /** The directories of the catalog tables that one job has loaded. */
   public interface Grants {
     /** Returns the table whose rights apply to {@code location}, which has no link. */
@@ -20,12 +20,11 @@ public final class ScopedStore extends InterceptingObjectStore {
     @Nullable ObjectStore findClient(Operation operation, Location location);
   }
 
-  private final ObjectStore base;
   private final @Nullable UserRights rights;
   private final @Nullable Grants grants;
 
   private ScopedStore(ObjectStore base, @Nullable UserRights rights, @Nullable Grants grants) {
-    this.base = base;
+    super(base);
     this.rights = rights;
     this.grants = grants;
   }
@@ -42,12 +41,12 @@ public final class ScopedStore extends InterceptingObjectStore {
 
   /** Returns a copy with other rights; null is for an administrator. */
   public ScopedStore withRights(@Nullable UserRights newRights) {
-    return new ScopedStore(base, newRights, grants);
+    return new ScopedStore(delegate, newRights, grants);
   }
 
   /** Returns a copy with other grants. */
   public ScopedStore withGrants(Grants newGrants) {
-    return new ScopedStore(base, rights, newGrants);
+    return new ScopedStore(delegate, rights, newGrants);
   }
 
   /** Returns a copy that sends the requests without a grant to {@code newBase}. */
@@ -65,7 +64,7 @@ public final class ScopedStore extends InterceptingObjectStore {
           case PUT, DELETE, ABORT_UPLOAD -> true;
         });
     ObjectStore client = grants == null ? null : grants.findClient(operation, location);
-    return request.apply(client == null ? base : client);
+    return request.apply(client == null ? delegate : client);
   }
 
   @Override
@@ -77,11 +76,6 @@ public final class ScopedStore extends InterceptingObjectStore {
   @Override
   public void checkReadable(Location location) {
     checkAccess(location, /* isWrite= */ false);
-  }
-
-  @Override
-  protected ObjectStore findPlacementStore(Location location) {
-    return base;
   }
 
   private void checkAccess(Location location, boolean isWrite) {

@@ -16,7 +16,9 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
@@ -104,19 +106,34 @@ public final class SdkObjectStore implements ObjectStore, AutoCloseable {
   }
 
   private <T> Optional<T> sendHead(Location location, Function<HeadObjectResponse, T> parser) {
-    return transport.sendCall(
-        "HEAD",
+    return HeadRequest.sendRequest(
+        this,
         location,
-        0,
-        Set.of(404),
-        (client, configuration) ->
-            parser.apply(
-                client.headObject(
-                    request ->
-                        request
-                            .overrideConfiguration(configuration)
-                            .bucket(location.getBucket())
-                            .key(location.getKey()))));
+        () ->
+            transport.sendCall(
+                "HEAD",
+                location,
+                (client, configuration) -> {
+                  try {
+                    HeadObjectResponse response =
+                        client.headObject(
+                            request ->
+                                request
+                                    .overrideConfiguration(configuration)
+                                    .bucket(location.getBucket())
+                                    .key(location.getKey()));
+                    return new HeadRequest.Result<>(Optional.of(parser.apply(response)), true);
+                  } catch (AwsServiceException e) {
+                    if (!new SdkErrorResponse("HEAD", location, e).isResult(Set.of(404))) {
+                      throw e;
+                    }
+                    SdkHttpResponse response = e.awsErrorDetails().sdkHttpResponse();
+                    return new HeadRequest.Result<>(
+                        Optional.empty(),
+                        HeadRequest.isStoreResponse(
+                            name -> response.firstMatchingHeader(name).isPresent()));
+                  }
+                }));
   }
 
   @Override

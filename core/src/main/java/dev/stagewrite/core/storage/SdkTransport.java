@@ -63,6 +63,9 @@ final class SdkTransport implements AutoCloseable {
   private final S3Client client;
   private volatile boolean hadCredentials;
 
+  /** Advances when its endpoint fails. All endpoints serve the same store. */
+  private final AtomicInteger endpointIndex = new AtomicInteger();
+
   SdkTransport(S3Settings settings, SdkOptions options) {
     this.settings = settings;
     this.options = options;
@@ -159,9 +162,10 @@ final class SdkTransport implements AutoCloseable {
         ErrorCode.STORE_UNAVAILABLE,
         () -> {
           StagewriteException failure;
+          int index = endpointIndex.get();
           try {
             return Optional.of(
-                call.send(client, createConfiguration(uploadedBytes, failureCount.get())));
+                call.send(client, createConfiguration(index, uploadedBytes, failureCount.get())));
           } catch (AwsServiceException e) {
             SdkErrorResponse errorResponse = new SdkErrorResponse(method, location, e);
             if (errorResponse.isResult(expectedStatuses)) {
@@ -172,6 +176,8 @@ final class SdkTransport implements AutoCloseable {
             failure = convertFailure(method + " " + location, e);
           }
           if (failure.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+            endpointIndex.compareAndSet(
+                index, (index + 1) % Math.max(1, settings.endpoints().size()));
             LOGGER.warn("S3 attempt={}: {}", failureCount.incrementAndGet(), failure.getMessage());
           }
           throw failure;
@@ -179,9 +185,12 @@ final class SdkTransport implements AutoCloseable {
   }
 
   private AwsRequestOverrideConfiguration createConfiguration(
-      long uploadedBytes, int failureCount) {
+      int index, long uploadedBytes, int failureCount) {
     AwsRequestOverrideConfiguration.Builder configuration =
         AwsRequestOverrideConfiguration.builder();
+    if (index > 0) {
+      configuration.addPlugin(service -> service.endpointOverride(settings.endpoints().get(index)));
+    }
     if (options.isRequesterPays()) {
       configuration.putHeader("x-amz-request-payer", "requester");
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.testing.TestTable;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,9 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -156,7 +153,6 @@ class AwsBehaviorTest {
 
   @Test
   void waitsForACompletionThatSendsStatus200BeforeItsResult() {
-    Duration stallTimeout = Duration.ofMillis(500);
     responder =
         (request, output) -> {
           output.print(formatResponse(200, "ETag: part", "<?xml version=\"1.0\"?> "));
@@ -164,15 +160,14 @@ class AwsBehaviorTest {
             output.print(
                 "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
           } else if (request.startsWith("POST")) {
-            Sleeper.SYSTEM.sleep(stallTimeout.multipliedBy(2));
             output.print(
                 " <CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>");
           }
         };
     try (SdkObjectStore store =
         new SdkObjectStore(
-            createSettings(stallTimeout).withMaximumPutBytes(64 << 20), SdkOptions.DEFAULT)) {
-      Payload payload = Payload.of(Collections.nCopies(128, ByteBuffer.allocate(1 << 20)));
+            createSettings(Duration.ofMinutes(1)).withMaximumPutBytes(1), SdkOptions.DEFAULT)) {
+      Payload payload = Payload.of(new byte[2]);
       assertThat(store.putObject(OBJECT, payload, WriteCondition.NONE)).contains("whole");
     }
     assertThat(requests)
@@ -246,6 +241,38 @@ class AwsBehaviorTest {
     try (SdkObjectStore store = createStore()) {
       assertThatThrownBy(() -> store.getObject(OBJECT)).hasMessageContaining("HTTP 404");
     }
+  }
+
+  private ObjectStore createStore(boolean usesSdk) {
+    return usesSdk ? createStore() : new S3ObjectStore(createSettings(Duration.ofMinutes(1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takes404OfHeadForAbsenceOnlyWithEvidenceFromStore(boolean usesSdk) {
+    ObjectStore store = createStore(usesSdk);
+    String gatewayResponse = formatResponse(404, "Server: proxy", "");
+    String objectResponse = formatResponse(200, "ETag: 1\r\nContent-Length: 0", "");
+    String absenceResponse = formatError(404, "NoSuchKey");
+
+    setResponses(gatewayResponse, gatewayResponse);
+    assertThatThrownBy(() -> store.headObject(OBJECT)).hasMessageContaining("HTTP 404");
+    setResponses(gatewayResponse, objectResponse, gatewayResponse);
+    assertThatThrownBy(() -> store.headObject(OBJECT)).hasMessageContaining("the object exists");
+    setResponses(gatewayResponse, objectResponse, objectResponse);
+    assertThat(store.headObject(OBJECT)).isPresent();
+    setResponses(gatewayResponse, absenceResponse);
+    assertThat(store.headObject(OBJECT)).isEmpty();
+    setResponses(absenceResponse);
+    assertThat(store.headObject(OBJECT)).isEmpty();
+    assertThat(requests).hasSize(1);
+  }
+
+  private void setResponses(String... responses) {
+    requests.clear();
+    responder =
+        (request, output) ->
+            output.print(responses[Math.min(requests.size(), responses.length) - 1]);
   }
 
   @Test

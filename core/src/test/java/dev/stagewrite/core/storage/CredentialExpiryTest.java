@@ -214,6 +214,7 @@ class CredentialExpiryTest {
         String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"))
             .contains("Credential=own/");
     accessKeyIds.add(isOwnKey ? "own" : "vended");
+    exchange.getResponseHeaders().add("x-amz-request-id", "1");
     sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
   }
 

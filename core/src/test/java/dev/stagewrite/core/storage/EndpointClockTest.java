@@ -58,6 +58,7 @@ class EndpointClockTest {
                       boolean isSkewed = Duration.between(signedAt, now).abs().toMinutes() > 15;
                       refusalCount.addAndGet(isSkewed ? 1 : 0);
                       response.setHeader("Date", DateUtils.formatStandardDate(now));
+                      response.setHeader("x-amz-request-id", "1");
                       response.setCode(isSkewed ? 403 : 404);
                     })
             .create();

@@ -69,6 +69,10 @@ final class FakeNodes implements AutoCloseable {
 
   /** Returns a client that knows nothing about the nodes but their addresses. */
   S3ObjectStore createClient(Map<String, String> extraVariables) {
+    return new S3ObjectStore(createSettings(extraVariables));
+  }
+
+  S3Settings createSettings(Map<String, String> extraVariables) {
     Map<String, String> variables = new HashMap<>(extraVariables);
     variables.put(
         "STAGEWRITE_S3_ENDPOINTS",
@@ -78,7 +82,7 @@ final class FakeNodes implements AutoCloseable {
     variables.put("AWS_REGION", "us-east-1");
     variables.put("AWS_ACCESS_KEY_ID", "key");
     variables.put("AWS_SECRET_ACCESS_KEY", "secret");
-    return new S3ObjectStore(S3Settings.fromVariables(variables));
+    return S3Settings.fromVariables(variables);
   }
 
   @Override

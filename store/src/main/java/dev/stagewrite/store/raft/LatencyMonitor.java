@@ -1,8 +1,8 @@
 package dev.stagewrite.store.raft;
 
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -19,7 +19,7 @@ final class LatencyMonitor {
   private static final int POLLS_PER_PROBE = Replica.toPollCount(500);
 
   /** A request passes an event loop several times, and its client times out after 1.5 s. */
-  private static final long SLOW_LATENCY_MILLIS = 200;
+  private static final long SLOW_LATENCY_MILLIS = 100;
 
   private static final int SLOWNESS_FACTOR = 8;
   private static final long FAILURE_LATENCY_MILLIS = 1000;
@@ -58,7 +58,7 @@ final class LatencyMonitor {
     if (++pollCount % POLLS_PER_WINDOW == 0) {
       members.values().forEach(Member::endWindow);
       boolean isSlow = wasLeaderSlow();
-      slowWindowCount = isSlow ? slowWindowCount + 1 : 0;
+      slowWindowCount = isSlow ? slowWindowCount + 1 : slowWindowCount / 2;
       normalWindowCount = isSlow || areAllMembersSlow() ? 0 : normalWindowCount + 1;
       if (normalWindowCount == STABLE_WINDOW_COUNT) {
         requiredWindowCount = MINIMUM_WINDOW_COUNT;

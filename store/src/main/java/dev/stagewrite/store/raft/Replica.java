@@ -1,7 +1,5 @@
 package dev.stagewrite.store.raft;
 
-import java.util.function.IntFunction;
-import java.util.concurrent.CompletableFuture;
 import dev.stagewrite.store.backend.Codec;
 import dev.stagewrite.store.backend.Failures;
 import dev.stagewrite.store.backend.KeyValueStore.GroupHealth;
@@ -16,8 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +56,11 @@ public final class Replica implements AutoCloseable {
   private ReplacementRule replacementRule = new ReplacementRule();
 
   /** {@code sendDataProbe} calls a member's data port from an event loop that serves requests. */
-  public Replica(ReplicaEnvironment environment, int groupIndex, BodyListener bodyListener, IntFunction<CompletableFuture<?>> sendDataProbe) {
+  public Replica(
+      ReplicaEnvironment environment,
+      int groupIndex,
+      BodyListener bodyListener,
+      IntFunction<CompletableFuture<?>> sendDataProbe) {
     this.sendDataProbe = sendDataProbe;
     this.environment = environment;
     this.groupIndex = groupIndex;
@@ -269,14 +273,18 @@ public final class Replica implements AutoCloseable {
       }
       // To a slow node all members seem slow, and it must not take its group back.
       if (balancer.shouldRequestLeadership(
-          current.isLeader(), bodyListener.isRepairing(), own, latencies.areAllMembersSlow() ? Map.of() : statuses)) {
+          current.isLeader(),
+          bodyListener.isRepairing(),
+          own,
+          latencies.areAllMembersSlow() ? Map.of() : statuses)) {
         current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));
       }
       diskMonitor.checkDisk(current, statuses);
     }
   }
 
-  private void checkLatencies(RaftMember current, LatencyMonitor latencies, ElectionTrigger trigger) {
+  private void checkLatencies(
+      RaftMember current, LatencyMonitor latencies, ElectionTrigger trigger) {
     boolean wasLeaderSlow = latencies.isLeaderSlow();
     latencies.pollMembers(current.findLeader());
     trigger.setLeaderSlow(latencies.isLeaderSlow());

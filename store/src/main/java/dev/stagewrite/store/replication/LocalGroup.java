@@ -11,7 +11,6 @@ import dev.stagewrite.store.body.BodyMaintenance;
 import dev.stagewrite.store.body.BodyRange;
 import dev.stagewrite.store.body.GroupBodies;
 import dev.stagewrite.store.peer.CallOption;
-import dev.stagewrite.store.peer.HedgedCaller;
 import dev.stagewrite.store.peer.PeerClient;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.PeerServer;
@@ -60,13 +59,20 @@ final class LocalGroup implements AutoCloseable {
     maintenance =
         new BodyMaintenance(
             environment, groupIndex, context, replicaEnvironment.settings(), files, bodies);
-    replica = new Replica(replicaEnvironment, groupIndex, maintenance, member -> probeDataPort(context, client, member));
+    replica =
+        new Replica(
+            replicaEnvironment,
+            groupIndex,
+            maintenance,
+            member -> probeDataPort(context, client, member));
     List<Integer> followers = environment.topology().getOtherMembers(groupIndex);
     termConfirmer =
         followers.isEmpty()
             ? null
             : new TermConfirmer(
-                TimeSource.of(environment.vertx()), replicaEnvironment.raftContext(), followers,
+                TimeSource.of(environment.vertx()),
+                replicaEnvironment.raftContext(),
+                followers,
                 follower -> requestTerm(replicaEnvironment.raftClient(), follower));
   }
 

@@ -43,7 +43,9 @@ final class TermConfirmer {
               terms ->
                   requestTerm
                       .apply(follower)
-                      .map(followerTerm -> terms.stream().map(term -> followerTerm <= term).toList())));
+                      .map(
+                          followerTerm ->
+                              terms.stream().map(term -> followerTerm <= term).toList())));
     }
   }
 

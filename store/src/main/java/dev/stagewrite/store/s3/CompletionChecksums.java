@@ -3,6 +3,7 @@ package dev.stagewrite.store.s3;
 import dev.stagewrite.store.backend.KeyValueStore.Entry;
 import io.vertx.core.buffer.Buffer;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -55,10 +56,28 @@ final class CompletionChecksums {
         : partChecksums + " " + objectChecksums + " " + objectSize;
   }
 
-  /** Returns whether {@code object} has the stated size and stores each stated object checksum. */
-  boolean matchesObject(Entry object) {
+  /**
+   * Returns whether {@code object} has the stated size, and each stated object checksum is stored
+   * in it or is that of the {@code partKeys}' stated checksums. The caller has identified those
+   * parts by their ETags.
+   */
+  boolean matchesObject(Entry object, Collection<String> partKeys) {
+    List<Map<String, String>> statedParts =
+        partKeys.stream().map(key -> partChecksums.getOrDefault(key, Map.of())).toList();
     return (objectSize == null || objectSize.equals(Long.toString(object.sizeBytes())))
-        && object.attributes().entrySet().containsAll(objectChecksums.entrySet());
+        && objectChecksums.entrySet().stream()
+            .allMatch(
+                stated ->
+                    object.attributes().entrySet().contains(stated)
+                        || matchesComposite(stated.getKey(), statedParts));
+  }
+
+  private boolean matchesComposite(String header, List<Map<String, String>> parts) {
+    String expected = objectChecksums.get(header);
+    String composite = computeComposite(header, parts);
+    return composite != null
+        && !"FULL_OBJECT".equalsIgnoreCase(type)
+        && (composite.equals(expected) || (composite + "-" + parts.size()).equals(expected));
   }
 
   /** Compares the stated values with {@code sizeBytes} and the checksums of the stored parts. */
@@ -94,36 +113,36 @@ final class CompletionChecksums {
    */
   Map<String, String> verifyObject(List<Entry> parts) {
     Map<String, String> verified = new HashMap<>();
+    List<Map<String, String>> storedParts = parts.stream().map(Entry::attributes).toList();
     digests.forEach(
         (header, digest) -> {
           String expected = objectChecksums.get(header);
-          String composite = computeComposite(header, parts);
-          boolean matchesComposite =
-              composite != null
-                  && (composite.equals(expected)
-                      || (composite + "-" + parts.size()).equals(expected));
-          if (matchesComposite && !"FULL_OBJECT".equalsIgnoreCase(type)) {
+          if (matchesComposite(header, storedParts)) {
             return;
           }
           if ("COMPOSITE".equalsIgnoreCase(type)) {
             throw S3Error.BAD_DIGEST.createException(
                 "The parts have the composite %s=%s, but the request states %s"
-                    .formatted(header, composite, expected));
+                    .formatted(header, computeComposite(header, storedParts), expected));
           }
           verified.put(header, RequestBody.verifyDigest(header, digest.finishDigest(), expected));
         });
     return verified;
   }
 
-  /** Returns the checksum of the parts' checksums, or null if a part was uploaded without one. */
-  private static @Nullable String computeComposite(String header, List<Entry> parts) {
+  /** Returns the checksum of the parts' checksums, or null if a part has no valid one. */
+  private static @Nullable String computeComposite(String header, List<Map<String, String>> parts) {
     Digest digest = Digest.ofHeader(header);
-    for (Entry part : parts) {
-      String checksum = part.attributes().get(header);
+    for (Map<String, String> part : parts) {
+      String checksum = part.get(header);
       if (checksum == null) {
         return null;
       }
-      digest.addData(Buffer.buffer(Base64.getDecoder().decode(checksum)));
+      try {
+        digest.addData(Buffer.buffer(Base64.getDecoder().decode(checksum)));
+      } catch (IllegalArgumentException e) {
+        return null;
+      }
     }
     return Base64.getEncoder().encodeToString(digest.finishDigest());
   }

@@ -21,11 +21,18 @@ import org.jspecify.annotations.Nullable;
  * would add no throughput, and would starve each other until they time out. The window grows by one
  * with each fast transfer that filled it, and shrinks by one with each slow transfer. Other
  * transfers wait briefly, and are then refused. A slow client looks like a slow node, so a free
- * slot goes to the client with the fewest transfers (journal/store-overload.md). Thread-safe.
+ * slot goes to the client with the fewest transfers, and then to the oldest call
+ * (journal/store-overload.md). Thread-safe.
  */
 final class TransferWindow {
   /** Marks a client that reads and writes at full speed, and slows down after a refusal. */
   private static final String PACED_HEADER = "x-stagewrite-paced";
+
+  /** Tells apart the clients that share an address. */
+  private static final String CLIENT_HEADER = "x-stagewrite-client";
+
+  /** How long the client's call has waited before this attempt. */
+  private static final String WAITED_HEADER = "x-stagewrite-waited-ms";
 
   private static final int MINIMUM_SIZE = 8;
 
@@ -35,16 +42,17 @@ final class TransferWindow {
   /** Slow clients can fill the window of an idle node. A fast transfer beyond it reopens it. */
   private enum SlotKind {
     REGULAR,
-    /** Beyond the window, for a client address that has no other transfer. */
+    /** Beyond the window, for a client that has no other transfer. */
     RESERVED,
-    /** Beyond the window, after a wait, because clients can share an address. */
+    /** Beyond the window, after a wait, because one client's transfers can differ in speed. */
     TRIAL
   }
 
   private static final int MAXIMUM_RESERVED_COUNT = 8;
   private static final int MAXIMUM_TRIAL_COUNT = 2;
 
-  private record Waiter(String clientAddress, Executor executor, Promise<SlotKind> slot) {}
+  private record Waiter(
+      String clientId, long callStartMillis, Executor executor, Promise<SlotKind> slot) {}
 
   // A transfer is slow if it takes longer than the latency, plus its size at the rate.
   private static final long ALLOWED_LATENCY_MILLIS = 2000;
@@ -71,8 +79,10 @@ final class TransferWindow {
       return transfer.get();
     }
     Context context = Vertx.currentContext();
+    String waitedText = request.getHeader(WAITED_HEADER);
     return admitTransfer(
-        request.getHttp().remoteAddress().hostAddress(),
+        request.getHttp().remoteAddress().hostAddress() + "/" + request.getHeader(CLIENT_HEADER),
+        waitedText == null ? 0 : S3Request.parseNumber(WAITED_HEADER, waitedText),
         sizeBytes,
         task -> context.runOnContext(unused -> task.run()),
         () ->
@@ -83,11 +93,16 @@ final class TransferWindow {
 
   /** A transfer that has waited starts on {@code executor}, which must run the caller's timers. */
   <T> Future<T> admitTransfer(
-      String clientAddress, long sizeBytes, Executor executor, Supplier<Future<T>> transfer) {
-    Waiter waiter = new Waiter(clientAddress, executor, Promise.promise());
+      String clientId,
+      long waitedMillis,
+      long sizeBytes,
+      Executor executor,
+      Supplier<Future<T>> transfer) {
+    Waiter waiter =
+        new Waiter(clientId, time.getMillis() - waitedMillis, executor, Promise.promise());
     SlotKind freeSlot = acquireOrEnqueue(waiter);
     if (freeSlot != null) {
-      return runTransfer(clientAddress, sizeBytes, freeSlot, transfer);
+      return runTransfer(clientId, sizeBytes, freeSlot, transfer);
     }
     long timerId = time.setTimer(QUEUE_TIMEOUT_MILLIS, () -> endWait(waiter));
     return waiter
@@ -96,38 +111,38 @@ final class TransferWindow {
         .compose(
             slot -> {
               time.cancelTimer(timerId);
-              return runTransfer(clientAddress, sizeBytes, slot, transfer);
+              return runTransfer(clientId, sizeBytes, slot, transfer);
             });
   }
 
   private synchronized @Nullable SlotKind acquireOrEnqueue(Waiter waiter) {
-    SlotKind slot = acquireFreeSlot(waiter.clientAddress());
+    SlotKind slot = acquireFreeSlot(waiter.clientId());
     if (slot == null) {
       queue.add(waiter);
     }
     return slot;
   }
 
-  private @Nullable SlotKind acquireFreeSlot(String clientAddress) {
+  private @Nullable SlotKind acquireFreeSlot(String clientId) {
     if (activeCount >= size
-        && (reservedCount == MAXIMUM_RESERVED_COUNT || getActiveCount(clientAddress) > 0)) {
+        && (reservedCount == MAXIMUM_RESERVED_COUNT || getActiveCount(clientId) > 0)) {
       return null;
     }
     SlotKind slot = activeCount < size ? SlotKind.REGULAR : SlotKind.RESERVED;
-    updateCounts(clientAddress, slot, 1);
+    updateCounts(clientId, slot, 1);
     return slot;
   }
 
-  private int getActiveCount(String clientAddress) {
-    return activeCountsByClient.getOrDefault(clientAddress, 0);
+  private int getActiveCount(String clientId) {
+    return activeCountsByClient.getOrDefault(clientId, 0);
   }
 
-  private void updateCounts(String clientAddress, SlotKind slot, int delta) {
+  private void updateCounts(String clientId, SlotKind slot, int delta) {
     activeCount += delta;
     reservedCount += slot == SlotKind.RESERVED ? delta : 0;
     trialCount += slot == SlotKind.TRIAL ? delta : 0;
-    activeCountsByClient.merge(clientAddress, delta, Integer::sum);
-    activeCountsByClient.remove(clientAddress, 0);
+    activeCountsByClient.merge(clientId, delta, Integer::sum);
+    activeCountsByClient.remove(clientId, 0);
   }
 
   private void endWait(Waiter waiter) {
@@ -140,7 +155,7 @@ final class TransferWindow {
       limit = size;
       isAdmitted = trialCount < MAXIMUM_TRIAL_COUNT;
       if (isAdmitted) {
-        updateCounts(waiter.clientAddress(), SlotKind.TRIAL, 1);
+        updateCounts(waiter.clientId(), SlotKind.TRIAL, 1);
       }
     }
     if (isAdmitted) {
@@ -159,35 +174,35 @@ final class TransferWindow {
   }
 
   private <T> Future<T> runTransfer(
-      String clientAddress, long sizeBytes, SlotKind slot, Supplier<Future<T>> transfer) {
+      String clientId, long sizeBytes, SlotKind slot, Supplier<Future<T>> transfer) {
     long deadlineMillis =
         time.getMillis() + ALLOWED_LATENCY_MILLIS + sizeBytes / MINIMUM_BYTES_PER_MILLI;
     return Future.succeededFuture()
         .compose(unused -> transfer.get())
         .andThen(
             result ->
-                endTransfer(
-                    clientAddress, slot, time.getMillis() > deadlineMillis, result.succeeded()));
+                endTransfer(clientId, slot, time.getMillis() > deadlineMillis, result.succeeded()));
   }
 
   private synchronized void endTransfer(
-      String clientAddress, SlotKind slot, boolean isSlow, boolean hasSucceeded) {
+      String clientId, SlotKind slot, boolean isSlow, boolean hasSucceeded) {
     if (isSlow) {
       size = Math.max(MINIMUM_SIZE, Math.min(size, activeCount) - 1);
     } else if (hasSucceeded) {
       size = Math.max(size, activeCount + 1);
     }
-    updateCounts(clientAddress, slot, -1);
+    updateCounts(clientId, slot, -1);
     startWaiters();
   }
 
   private void startWaiters() {
     while (!queue.isEmpty()) {
-      // Among equal counts, this is the earliest waiter.
       Waiter waiter =
           Collections.min(
-              queue, Comparator.comparingInt(each -> getActiveCount(each.clientAddress())));
-      SlotKind slot = acquireFreeSlot(waiter.clientAddress());
+              queue,
+              Comparator.<Waiter>comparingInt(each -> getActiveCount(each.clientId()))
+                  .thenComparingLong(Waiter::callStartMillis));
+      SlotKind slot = acquireFreeSlot(waiter.clientId());
       if (slot == null) {
         return;
       }

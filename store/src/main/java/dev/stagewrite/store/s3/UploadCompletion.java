@@ -70,7 +70,8 @@ final class UploadCompletion {
   /** The ETags of releases 0.1.0 and 0.2.0 do not cover the stated checksums. */
   private boolean isResult(Entry object) {
     return object.etag().equals(etag)
-        || (object.etag().equals(computeEtag("")) && checksums.matchesObject(object));
+        || (object.etag().equals(computeEtag(""))
+            && checksums.matchesObject(object, etagsByPartKey.keySet()));
   }
 
   Future<Response> completeUpload(Buckets buckets) {

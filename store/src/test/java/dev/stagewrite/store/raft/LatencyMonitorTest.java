@@ -60,7 +60,7 @@ class LatencyMonitorTest {
 
   @Test
   void reportsNeitherBusyLeaderNorSlowFollower() {
-    assertThat(countWindowsUntilSlow(0, 150, 1)).isEqualTo(WINDOW_LIMIT);
+    assertThat(countWindowsUntilSlow(0, 80, 1)).isEqualTo(WINDOW_LIMIT);
     assertThat(countWindowsUntilSlow(0, 1, 3000)).isEqualTo(WINDOW_LIMIT);
     assertThat(countWindowsUntilSlow(2, 1, 3000)).isEqualTo(WINDOW_LIMIT);
   }

@@ -22,13 +22,11 @@ class TermConfirmerTest {
       BlockingQueue<Promise<Long>> requests = new LinkedBlockingQueue<>();
       TermConfirmer confirmer =
           new TermConfirmer(
-              new SimulatedTime(),
-              context,
-              List.of(1),
-              follower -> Future.future(requests::add));
+              new SimulatedTime(), context, List.of(1), follower -> Future.future(requests::add));
       Future<Void> first = confirmer.confirmTerm(5);
       Promise<Long> firstRequest = requests.take();
-      List<Future<Void>> later = Stream.generate(() -> confirmer.confirmTerm(5)).limit(200).toList();
+      List<Future<Void>> later =
+          Stream.generate(() -> confirmer.confirmTerm(5)).limit(200).toList();
 
       firstRequest.complete(5L);
       requests.take().complete(6L);

@@ -107,6 +107,11 @@ class CompletionChecksumsTest extends ServerFixture {
                             .multipartUpload(upload -> upload.parts(part)))
                 .eTag())
         .isEqualTo(expectedEtag);
+    completeUpload(request -> request.checksumCRC32(COMPOSITE_CHECKSUM + "-1"));
+    assertError(
+        404,
+        "NoSuchUpload",
+        () -> completeUpload(request -> request.checksumCRC32(WRONG_CHECKSUM + "-1")));
     assertError(
         404,
         "NoSuchUpload",

@@ -23,8 +23,14 @@ class TransferWindowTest {
   }
 
   private Future<String> startTransfer(String clientAddress, LongSupplier durationMillis) {
+    return startTransfer(clientAddress, 0, durationMillis);
+  }
+
+  private Future<String> startTransfer(
+      String clientId, long waitedMillis, LongSupplier durationMillis) {
     return window.admitTransfer(
-        clientAddress,
+        clientId,
+        waitedMillis,
         SIZE_BYTES,
         task -> time.setTimer(0, task),
         () -> {
@@ -84,6 +90,16 @@ class TransferWindowTest {
         Future.all(Stream.generate(() -> startTransfer("fast", () -> 10)).limit(20).toList());
     assertThat(time.runUntil(burst)).isLessThan(100);
     assertThat(burst.succeeded()).isTrue();
+  }
+
+  @Test
+  void freeSlotGoesToCallThatWasRefusedBefore() {
+    startTransfers(7, 600_000);
+    startTransfer(() -> 900);
+    startTransfers(100, 600_000);
+    Future<String> repeated = startTransfer("client", 30_000, () -> 10);
+    time.runUntil(repeated);
+    assertThat(repeated.succeeded()).isTrue();
   }
 
   @Test
