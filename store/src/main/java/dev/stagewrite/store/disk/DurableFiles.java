@@ -12,7 +12,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** File operations that survive power loss once they return. */
@@ -39,6 +41,16 @@ public final class DurableFiles {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /** Returns the size of the files below {@code directory}, in which hard links count once. */
+  public static long measureTree(Path directory) throws IOException {
+    Map<Object, Long> sizesByFile = new HashMap<>();
+    for (Path path : listTree(directory)) {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      sizesByFile.put(attributes.fileKey(), attributes.size());
+    }
+    return sizesByFile.values().stream().mapToLong(Long::longValue).sum();
   }
 
   public static Path createDirectory(Path directory) throws IOException {

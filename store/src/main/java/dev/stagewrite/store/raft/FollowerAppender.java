@@ -24,6 +24,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +72,14 @@ final class FollowerAppender extends LogAppenderBase {
   @Override
   public void notifyLogAppender() {
     wakeUps.release();
+  }
+
+  /** An empty follower may have no space for a log whose values have since been deleted. */
+  @Override
+  public @Nullable SnapshotInfo shouldInstallSnapshot() {
+    return getFollower().getNextIndex() == RaftLog.LEAST_VALID_LOG_INDEX
+        ? getStateMachine().getLatestSnapshot()
+        : super.shouldInstallSnapshot();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.stagewrite.store.raft;
 
 import dev.stagewrite.store.backend.Failures;
+import dev.stagewrite.store.disk.DataDirectory;
 import dev.stagewrite.store.peer.PeerOperation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ final class MessageReceiver implements AutoCloseable {
   private final GroupStateMachine stateMachine;
   private final RecoveryGate gate;
   private final ElectionTimer timer;
+  private final DataDirectory directory;
   private final ExecutorService executor = Executors.newSingleThreadExecutor();
   private CompletableFuture<?> lastReply = CompletableFuture.completedFuture(null);
 
@@ -47,7 +49,9 @@ final class MessageReceiver implements AutoCloseable {
       RaftServer.Division division,
       GroupStateMachine stateMachine,
       RecoveryGate gate,
-      ElectionTimer timer) {
+      ElectionTimer timer,
+      DataDirectory directory) {
+    this.directory = directory;
     this.division = division;
     this.stateMachine = stateMachine;
     this.gate = gate;
@@ -169,6 +173,11 @@ final class MessageReceiver implements AutoCloseable {
       // Ratis would leave the state machine paused, and every later transfer would fail.
       if (stateMachine.getLifeCycleState() == LifeCycle.State.PAUSED) {
         stateMachine.reportFailure(e);
+      } else if (!directory.hasFreeBytes(Replica.REOPEN_FREE_BYTES)) {
+        // The incomplete transfer would keep the node's other replicas closed.
+        snapshots.deleteTransfers();
+        stateMachine.reportFailure(
+            Failures.createDiskFull("the leader's snapshot does not fit on the disk"));
       }
       throw e;
     }

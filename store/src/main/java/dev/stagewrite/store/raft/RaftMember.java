@@ -9,6 +9,7 @@ import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.peer.Topology;
 import dev.stagewrite.store.state.BodyListener;
+import dev.stagewrite.store.state.Database;
 import dev.stagewrite.store.state.GroupState;
 import dev.stagewrite.store.state.MutationBatch;
 import dev.stagewrite.store.state.SessionRecord;
@@ -131,7 +132,7 @@ public final class RaftMember implements AutoCloseable {
       appliedIndexFile.close();
       throw e;
     }
-    receiver = new MessageReceiver(division, stateMachine, gate, timer);
+    receiver = new MessageReceiver(division, stateMachine, gate, timer, dataDirectory);
     if (isSingleNode) {
       stateMachine.setApplyListener(appliedIndexFile::recordIndex);
     }
@@ -461,6 +462,30 @@ public final class RaftMember implements AutoCloseable {
               SNAPSHOT_TIMEOUT_MILLIS,
               1));
     }
+  }
+
+  /**
+   * Serves a {@link ReplicaDiscarder}, whose request is a limit in bytes. Returns whether an empty
+   * replica would receive at most that much, and otherwise starts a snapshot if that would fit.
+   * Blocks, but does not delay writes.
+   */
+  public byte[] prepareSnapshot(byte[] content) throws IOException {
+    long limitBytes = Codec.decodeRequest(content, Long.class);
+    Database database = getState().database();
+    database.compactFiles(Math.min(limitBytes, SpaceReclaimer.getCompactionLimit(dataDirectory)));
+    if (database.getTableFileBytes() > limitBytes) {
+      return Codec.encodeBytes(false);
+    }
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    boolean fits =
+        snapshot != null
+            && stateMachine.getStateMachineStorage().measureSnapshot(snapshot)
+                    + getContentBytesSinceSnapshot()
+                <= limitBytes;
+    if (!fits) {
+      compactLog(0);
+    }
+    return Codec.encodeBytes(fits);
   }
 
   long getContentBytesSinceSnapshot() {

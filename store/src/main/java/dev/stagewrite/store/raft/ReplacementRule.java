@@ -46,7 +46,11 @@ final class ReplacementRule {
       // The peers cannot catch up after a restart, because their gates wait for this replica.
       return statuses.stream().noneMatch(RecoveryStatus::emptied);
     }
-    // The files may be intact, so each peer must hold every entry that either of them had.
+    return arePeersCurrent(statuses);
+  }
+
+  /** Files that may be intact need each peer to hold every entry that either of them had. */
+  boolean arePeersCurrent(List<RecoveryStatus> statuses) {
     List<RecoveryStatus> targets = earlierStatuses;
     earlierStatuses = statuses.stream().allMatch(RecoveryStatus::caughtUp) ? statuses : List.of();
     return !targets.isEmpty()

@@ -29,12 +29,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica implements AutoCloseable {
   static final String RECOVERING = "RECOVERING";
+  static final long REOPEN_FREE_BYTES = 16 << 20;
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final long REOPEN_DELAY_MILLIS = 1000;
   private static final long MAXIMUM_REOPEN_DELAY_MILLIS = 5000;
   private static final long DAMAGED_REOPEN_DELAY_MILLIS = 60_000;
-  private static final long REOPEN_FREE_BYTES = 16 << 20;
+  private static final long SNAPSHOT_REOPEN_DELAY_MILLIS = 10_000;
   private static final int POLLS_PER_SAVE = toPollCount(1000);
   private static final int POLLS_PER_REPORT = toPollCount(10_000);
 
@@ -47,6 +48,7 @@ public final class Replica implements AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final LeaderBalancer balancer;
   private final LeaderDiskMonitor diskMonitor;
+  private final ReplicaDiscarder discarder;
   private final LagMonitor lagMonitor = new LagMonitor();
   private final Thread thread;
   private volatile @Nullable RaftMember member;
@@ -54,6 +56,7 @@ public final class Replica implements AutoCloseable {
   private volatile String closedReason = "it is starting";
   private volatile String replacementProblem = "";
   private ReplacementRule replacementRule = new ReplacementRule();
+  private boolean lacksSnapshotSpace;
 
   /** {@code sendDataProbe} calls a member's data port from an event loop that serves requests. */
   public Replica(
@@ -69,6 +72,7 @@ public final class Replica implements AutoCloseable {
     directory = environment.directory().getGroupDirectory(groupIndex).resolve("replica");
     balancer = new LeaderBalancer(environment.topology(), groupIndex);
     diskMonitor = new LeaderDiskMonitor(environment, groupIndex, balancer);
+    discarder = new ReplicaDiscarder(environment, groupIndex, directory);
     thread = new Thread(this::runUntilClosed, "replica-" + groupIndex);
   }
 
@@ -122,6 +126,7 @@ public final class Replica implements AutoCloseable {
   }
 
   private void runUntilClosed() {
+    discarder.deleteRemains();
     boolean failedBefore = false;
     do {
       runMember(failedBefore);
@@ -159,6 +164,7 @@ public final class Replica implements AutoCloseable {
           throw error;
         }
       }
+      lacksSnapshotSpace = causes.stream().anyMatch(Failures::isDiskFull);
       if (!opened) {
         replacementRule.recordFailure(
             causes.stream().anyMatch(DamagedFileException.class::isInstance));
@@ -182,6 +188,10 @@ public final class Replica implements AutoCloseable {
             : Math.min(
                 MAXIMUM_REOPEN_DELAY_MILLIS,
                 REOPEN_DELAY_MILLIS * Math.max(1, replacementRule.getFailureCount()));
+    if (lacksSnapshotSpace) {
+      delayMillis = Math.max(delayMillis, SNAPSHOT_REOPEN_DELAY_MILLIS);
+    }
+    discarder.resetEvidence();
     for (;
         delayMillis > 0 || !environment.directory().hasFreeBytes(REOPEN_FREE_BYTES);
         delayMillis -= REOPEN_DELAY_MILLIS) {
@@ -194,6 +204,11 @@ public final class Replica implements AutoCloseable {
           && replaceCorruptReplica()) {
         resetReplacement();
         return waitWhileOpen(REOPEN_DELAY_MILLIS);
+      }
+      if ((lacksSnapshotSpace || !environment.directory().hasFreeBytes(REOPEN_FREE_BYTES))
+          && !replacementRule.isDamaged()
+          && discarder.discardIfSnapshotFits()) {
+        delayMillis = 0;
       }
       if (!waitWhileOpen(REOPEN_DELAY_MILLIS)) {
         return false;

@@ -128,6 +128,10 @@ final class SnapshotStorage implements StateMachineStorage {
     Database.verifyCheckpoint(path, true);
   }
 
+  long measureSnapshot(SnapshotInfo snapshot) throws IOException {
+    return DurableFiles.measureTree(getPath(snapshot.getTermIndex()));
+  }
+
   void writeSnapshot(Database database, TermIndex applied) throws IOException {
     Path target = getPath(applied);
     if (!DurableFiles.listDirectory(directory).contains(target)) {
@@ -189,7 +193,7 @@ final class SnapshotStorage implements StateMachineStorage {
   }
 
   /** Deletes the remains of interrupted transfers. */
-  private void deleteTransfers() throws IOException {
+  void deleteTransfers() throws IOException {
     DurableFiles.deleteTree(transferDirectory);
     DurableFiles.createDirectory(transferDirectory);
   }

@@ -37,11 +37,16 @@ final class SpaceReclaimer {
     this.retainedEntryCount = retainedEntryCount;
   }
 
+  /** Returns how many bytes the compaction of one replica may write. */
+  static long getCompactionLimit(DataDirectory directory) {
+    return directory.getCompactionBytes() / REPLICA_COUNT;
+  }
+
   /** Is called at every poll, with the statuses of the members that respond. */
   void reclaimSpace(RaftMember member, Collection<ReplicaStatus> peers) throws IOException {
     boolean isFull = !directory.hasSpace();
     // Ratis takes one snapshot for each index, so a regular snapshot must compact too.
-    long limitBytes = isFull ? directory.getCompactionBytes() / REPLICA_COUNT : 0;
+    long limitBytes = isFull ? getCompactionLimit(directory) : 0;
     member.setCompactionLimit(limitBytes);
     if (++pollCount % POLLS_PER_STEP != 0 || !isFull) {
       return;

@@ -155,6 +155,10 @@ final class LocalGroup implements AutoCloseable {
           context
               .executeBlocking(replica.requireMember()::encodeRecoveryStatus, false)
               .map(Buffer::buffer);
+      case PREPARE_SNAPSHOT ->
+          context.executeBlocking(
+              () -> Buffer.buffer(replica.requireMember().prepareSnapshot(content.getBytes())),
+              false);
       case REQUEST_LEADERSHIP ->
           context.executeBlocking(
               () -> {
