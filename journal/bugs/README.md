@@ -218,6 +218,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [full-node-loses-short-log](full-node-loses-short-log.md) | A full node that missed 10 MB of log was sent a snapshot of 57 MB |
 | [full-node-needs-snapshot](full-node-needs-snapshot.md) | A full node that missed tens of thousands of deletes needed a snapshot |
 | [full-node-stops-merged-job](full-node-stops-merged-job.md) | One nearly full store node stopped a merged job |
+| [full-replica-cannot-catch-up](full-replica-cannot-catch-up.md) | A full replica could not reach the deletes that would free it |
 | [full-store-purges-needed-log](full-store-purges-needed-log.md) | A full store purged log entries that a stopped node needed |
 | [functions-listed-as-total-can-fail](functions-listed-as-total-can-fail.md) | Functions that were listed as total could fail |
 | [gc-leaves-temporary-files](gc-leaves-temporary-files.md) | gc left the temporary file of a killed local pointer update |
@@ -301,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [missing-locale](missing-locale.md) | A missing locale changed non-ASCII arguments |
 | [mixed-workers-reorder-exchange](mixed-workers-reorder-exchange.md) | Workers of 0.1.0 beside newer ones change the row order |
 | [multipart-checksums](multipart-checksums.md) | A multipart completion ignored checksums |
+| [multipart-retries-nest](multipart-retries-nest.md) | The retries of a multipart upload were nested |
 | [name-guards-refuse-valid-queries](name-guards-refuse-valid-queries.md) | The guards for names refused valid queries |
 | [name-mapping](name-mapping.md) | A new column was missing from a table's name mapping |
 | [nan-partition](nan-partition.md) | A partition overwrite kept the rows of a NaN with the other sign |
@@ -315,6 +317,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [nfs-mount-options](nfs-mount-options.md) | A table on NFS with default options was not refused |
 | [null-below-none-directory](null-below-none-directory.md) | NULLs below `k=None` were refused |
 | [numeric-tag](numeric-tag.md) | A tag of digits selected the version with that number |
+| [old-node-discards-replica](old-node-discards-replica.md) | A node of 0.4.0 discards its replica during an upgrade |
 | [open-partitions-multiply-files](open-partitions-multiply-files.md) | Many open partitions multiplied the files |
 | [order-after-other-window](order-after-other-window.md) | `row_number() OVER ()` saw the rows after another window of its SELECT |
 | [order-after-unnest](order-after-unnest.md) | The elements of `unnest` above a sorted subquery were shuffled |
@@ -363,6 +366,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [refresh-counts-unpinned-rows](refresh-counts-unpinned-rows.md) | A refresh counted rows that neither run had pinned |
 | [refresh-misses-reimported-file](refresh-misses-reimported-file.md) | A refresh missed a file that was imported again |
 | [refresh-worse-than-full-run](refresh-worse-than-full-run.md) | A refresh could be far slower than a full run, or fail |
+| [refused-requests-lose-their-turn](refused-requests-lose-their-turn.md) | A refused request queued again behind all later ones |
 | [refused-write-applied](refused-write-applied.md) | A write that answered 507 was applied |
 | [registry-commits-other-job](registry-commits-other-job.md) | A successor committed another job with a registered id |
 | [remaining-engine-defects](remaining-engine-defects.md) | The last listed defects of DuckDB published wrong rows |
@@ -434,6 +438,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [slow-disks-never-elect](slow-disks-never-elect.md) | A group on slow disks gave up its leader, and elected no other |
 | [slow-fetch-beside-failing-worker](slow-fetch-beside-failing-worker.md) | One failing worker stopped a job during a slow fetch |
 | [slow-fetch-beside-two-failing-workers](slow-fetch-beside-two-failing-workers.md) | Two failing workers stopped a job during a slow fetch |
+| [slow-leader-keeps-group](slow-leader-keeps-group.md) | A leader without CPU time kept its group |
 | [slow-peer-reads-time-out](slow-peer-reads-time-out.md) | Slow reads between nodes never ended, or were reported as lost |
 | [slow-writes-multiply-traffic](slow-writes-multiply-traffic.md) | Slow writes multiplied their own traffic, and caused elections |
 | [small-window-objects-flood-store](small-window-objects-flood-store.md) | Small exchange objects flooded the store |

@@ -10,6 +10,6 @@
 
 **Cost.** A restart during that time replays more entries.
 
-**Still open.** After 64 MiB of entries in one group the node needs a snapshot. A longer log would not fit on its disk either: its three groups share a reserve of 256 MiB.
+**Not covered.** After 64 MiB of entries in one group the node needs a snapshot. A longer log would not fit on its disk either: its three groups share a reserve of 256 MiB. [A later fix](full-replica-cannot-catch-up.md) frees the space of its stale replica.
 
 **Test.** `FullDiskTest.keepsLogOfDeletesForStoppedFullNode`. Without the fix, the other members took a snapshot.

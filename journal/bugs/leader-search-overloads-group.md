@@ -25,5 +25,4 @@ A first version changed only the health probes. With it the 250 nodes started, a
 
 **Test.** `LeaderCallerTest.allNonMembersTogetherSendFewMessagesDuringOutage`.
 
-**What remains.** A leader confirms each read through a follower's data port, which also carries bodies and forwarded requests. So the intact leader next to those nodes could not serve reads either.
-The Raft port would need one shared confirmation for all waiting reads, because it admits few connections.
+A leader also confirmed each read through a follower's data port, so the intact leader next to those nodes could not serve reads. [That is fixed](slow-leader-keeps-group.md).

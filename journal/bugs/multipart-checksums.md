@@ -11,3 +11,6 @@ checksum, so an upload stores nothing new. The stated values are part of the ETa
 report the first completion's success.
 
 **Test.** `CompletionChecksumsTest`.
+
+**Across an upgrade.** The repetition of a completion that 0.2.0 had served got 404 if it stated a composite checksum. It now succeeds if that is the checksum of the parts' stated checksums, which S3 requires with it.
+Without those it still gets 404: the object has neither the parts' checksums nor their sizes, so nothing can confirm the value.

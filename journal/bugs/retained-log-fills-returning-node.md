@@ -8,6 +8,6 @@
 
 **Fix.** Beyond 16 MiB, they keep the longer log only while it is smaller than the database's table files.
 
-**Still open.** A node that has space for neither the log nor the snapshot. It accepts entries until its disk is full.
+**Not covered.** A node that has space for neither the log nor the snapshot. It accepts entries until its disk is full. [A later fix](full-replica-cannot-catch-up.md) frees the space of its stale replica.
 
 **Test.** `FullDiskTest.keepsLongLogForStoppedFullNodeOnlyIfDatabaseIsLarger`. Without the fix, no snapshot replaced the log of the small database.

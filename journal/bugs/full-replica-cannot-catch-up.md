@@ -1,0 +1,19 @@
+# A full replica could not reach the deletes that would free it
+
+**Found by** independent testers (models) of the store.
+
+**Symptom.** A follower whose disk had filled stayed closed after all objects were deleted. A full node that needed a snapshot filled its disk with the transfer, again and again.
+
+**Cause.** Its stale replica held the space that it needed, and its peers would have sent it every deleted value before the deletes.
+
+**Fix.** A replica that is closed for lack of space asks both other members for a snapshot that fits into its own size plus the free space. They compact their databases for that. If both have one, it deletes itself and starts empty,
+and an empty follower gets the snapshot instead of the log. A transfer that fills the disk is deleted, and closes its replica.
+
+The deletion needs the evidence for a replica that [may be intact](../replica-replacement.md): both others have caught up, and have each applied what either had after it closed. `model/replica.pml` allows that for any closed replica, so it is unchanged.
+A full disk only selects the moment. A member of release 0.4.0 lacks the call, and approves nothing.
+
+Refusing entries before the last byte was rejected: the deletes are behind those entries in the log.
+
+**Test.** `FullReplicaTest`. On processes with a disk quota, the node was ready 8 s after its disk had filled in the first case, and 11 s in the second.
+
+**What remains.** A node whose groups' small objects exceed its space stays closed, even if its large objects have since been deleted. Until a copy ends, a damaged replica of that group cannot be replaced.
