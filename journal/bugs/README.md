@@ -54,6 +54,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [byte-stream-split](byte-stream-split.md) | A fixed-length column in BYTE_STREAM_SPLIT failed a batch |
 | [byte-stream-split-refuses-readable-columns](byte-stream-split-refuses-readable-columns.md) | Readable columns were refused for BYTE_STREAM_SPLIT |
 | [cancelled-upload-keeps-slot](cancelled-upload-keeps-slot.md) | A cancelled attempt kept its slot while the store did not answer |
+| [catalog-commit-audit](catalog-commit-audit.md) | A job reported success for a version that a rival had damaged during the catalog's request |
 | [catalog-gateway-404](catalog-gateway-404.md) | A gateway's 404 was taken for a dropped catalog table |
 | [catalog-gateway-json-404](catalog-gateway-json-404.md) | A gateway's 404 in Google's JSON format was taken for a dropped catalog table |
 | [catalog-job-reported-committed](catalog-job-reported-committed.md) | A job was reported as committed although its catalog table might lack its rows |
@@ -195,6 +196,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [excluded-directory-hides-column](excluded-directory-hides-column.md) | `SELECT *` omits a column that only excluded directories have (open) |
 | [expire-after-drop](expire-after-drop.md) | An expiry that outlasted a drop marked a new job as committed |
 | [expire-refuses-doubled-job](expire-refuses-doubled-job.md) | `expire` refused a table in which one job id was published twice |
+| [expired-job-without-user](expired-job-without-user.md) | A second user got success for the id of an expired job of release 0.4.0 |
 | [expiry-before-publication](expiry-before-publication.md) | expire counted from before a version was superseded |
 | [expiry-deletes-shared-puffin](expiry-deletes-shared-puffin.md) | Iceberg's expiry deleted a Puffin file with a live vector |
 | [expiry-uses-outdated-retention](expiry-uses-outdated-retention.md) | Automatic expiry ignored a new retention |
@@ -293,6 +295,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [lost-node-holds-permits](lost-node-holds-permits.md) | A lost store node held its peers' upload permits for 2 minutes |
 | [lost-state-doubles-append](lost-state-doubles-append.md) | A lost state let an expired append commit again |
 | [lost-state-in-catalog](lost-state-in-catalog.md) | A lost state let an append commit again after a catalog had expired it |
+| [lost-state-in-metadata-log](lost-state-in-metadata-log.md) | An append that release 0.1.0 had expired committed again after the loss of its state |
 | [macro-repeats-volatile-argument](macro-repeats-volatile-argument.md) | Built-in macros evaluated `random()` twice |
 | [macro-text-changes-query](macro-text-changes-query.md) | The expansion of a macro changed more than its call |
 | [maintenance-compacts-backup](maintenance-compacts-backup.md) | Automatic maintenance compacted a backup |
@@ -318,6 +321,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [null-below-none-directory](null-below-none-directory.md) | NULLs below `k=None` were refused |
 | [numeric-tag](numeric-tag.md) | A tag of digits selected the version with that number |
 | [old-node-discards-replica](old-node-discards-replica.md) | A node of 0.4.0 discards its replica during an upgrade |
+| [old-script-without-evidence](old-script-without-evidence.md) | A repeated script of release 0.4.0 reported success without evidence |
 | [open-partitions-multiply-files](open-partitions-multiply-files.md) | Many open partitions multiplied the files |
 | [order-after-other-window](order-after-other-window.md) | `row_number() OVER ()` saw the rows after another window of its SELECT |
 | [order-after-unnest](order-after-unnest.md) | The elements of `unnest` above a sorted subquery were shuffled |
@@ -396,6 +400,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [restored-intent](restored-intent.md) | A restored intent published a version without its files |
 | [restored-job-meets-reused-version](restored-job-meets-reused-version.md) | A restored job replaced a commit that had reused the number of its base |
 | [restored-open-job](restored-open-job.md) | A restored open job mixed two computations of a stage |
+| [restored-pointer-before-rollback](restored-pointer-before-rollback.md) | A restored pointer of release 0.1.0 hid its last rollback or tag |
 | [restored-pointer-during-listing-outage](restored-pointer-during-listing-outage.md) | A failed listing let a restored pointer of 0.1.0 be updated |
 | [resumed-job-with-old-view](resumed-job-with-old-view.md) | A resumed job published the rows of a replaced view |
 | [retained-log-fills-returning-node](retained-log-fills-returning-node.md) | The log that was kept for a full node filled its disk |
@@ -558,6 +563,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [unmasked-body-replaced](unmasked-body-replaced.md) | The file of another body was served for a body of release 0.1.0 |
 | [unmasked-body-without-digest](unmasked-body-without-digest.md) | A replaced body of release 0.1.0 was served if no digest could verify it |
 | [unnamed-struct-rounds-value](unnamed-struct-rounds-value.md) | An unnamed struct hid a stored value from its check |
+| [unpinned-plan](unpinned-plan.md) | A plan of release 0.4.0 used a replaced view, or committed to a later table |
 | [unread-column-is-null](unread-column-is-null.md) | A column that the planner thought unread was NULL |
 | [unsampled-backfill](unsampled-backfill.md) | A backfill between the sampled batches multiplied files |
 | [unsampled-code-is-respelled](unsampled-code-is-respelled.md) | A code outside the sample was respelled |

@@ -7,4 +7,4 @@
 - **Cost:** One PUT in each try of a commit, one GET beside planning, and two listings in `gc`.
 - **Impossible:** If an earlier release's job has lost its snapshot, files and state before a copy exists, or the copy is lost too, and the
   metadata log has moved on, no object holds its id. The retry then gets the same answers as a new job.
-- **Tests:** `CatalogExpiryTest`; `RecoveryKnownIssuesTest.idThatEarlierReleaseExpiredIsRefusedWithoutState` is expected to fail.
+- **Tests:** `CatalogExpiryTest`. A path table [also uses its metadata log](lost-state-in-metadata-log.md).

@@ -35,6 +35,20 @@ public final class QueryJobOpener {
       QueryRequest request,
       boolean shouldRestart,
       JobOpener.Planner planner) {
+    Result result = openPinnedJob(environment, request, shouldRestart, planner);
+    Job job = result.opened().job();
+    if (job != null && request.inspection() == null) {
+      DefinitionChecker.checkUnpinnedJob(job, planner);
+    }
+    return result;
+  }
+
+  /** Does {@link #openJob}, but calls {@code planner} only for a plan that it stores. */
+  public static Result openPinnedJob(
+      Environment environment,
+      QueryRequest request,
+      boolean shouldRestart,
+      JobOpener.Planner planner) {
     Table table = Table.at(environment, request.table());
     JobOpener opener = new JobOpener(table);
     JobOpener.OpenedJob opened =
@@ -55,7 +69,7 @@ public final class QueryJobOpener {
     if (opened.state().status() == JobState.Status.COMMITTING) {
       // A job that turns out to be published is reported like any committed job.
       job.getStateMachine().resolveState();
-      return openJob(environment, request, false, planner);
+      return openPinnedJob(environment, request, false, planner);
     }
     if (request.inspection() != null) {
       return new Result(opened, opened.isNew(), List.of());

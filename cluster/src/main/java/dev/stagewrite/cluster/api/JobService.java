@@ -79,6 +79,9 @@ public interface JobService {
     if (progress.failure() != null) {
       throw progress.failure().toException();
     }
+    if (progress.phase() == JobProgress.Phase.COMMITTED && progress.result() != null) {
+      progress.result().checkDefect();
+    }
     listener.accept(progress);
     return progress;
   }

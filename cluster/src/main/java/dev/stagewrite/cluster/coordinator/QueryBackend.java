@@ -88,7 +88,7 @@ final class QueryBackend implements JobBackend {
             .openDerivedJob(request.jobId(), request.toOptions(), refusingPlanner);
     return opened.state().hasEnded()
         ? new QueryJobOpener.Result(opened, false, List.of())
-        : QueryJobOpener.openJob(environment, request, false, refusingPlanner);
+        : QueryJobOpener.openPinnedJob(environment, request, false, refusingPlanner);
   }
 
   /** Returns the records of {@code job} that this process has written lately. */

@@ -14,8 +14,10 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.Tombstone;
 import dev.stagewrite.planner.source.InputChanges;
 import dev.stagewrite.query.statement.SqlRequest;
+import dev.stagewrite.sql.statement.TableReferences;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** What the tables know of a script's jobs. Its record alone never proves that rows are there. */
 record PublishedStatements(Environment environment, SqlRequest script) {
@@ -73,8 +76,46 @@ record PublishedStatements(Environment environment, SqlRequest script) {
     new StateReconciler(openTable(table), jobId).checkUser(state);
   }
 
-  boolean hasTable(Location table) {
-    return openTable(table).findHead().isPresent();
+  /**
+   * Returns false if {@code location} shows why the IF [NOT] EXISTS of a statement without a job
+   * failed: a creation found this same table, or an alteration found none.
+   */
+  boolean mayHaveLostJob(Location location, int number) {
+    ScriptTargets targets = new ScriptTargets(environment, script);
+    Table table = openTable(location);
+    Optional<TableHead> head = table.findHead();
+    List<Integer> laterJobs =
+        targets
+            .streamLaterWrites(location, number)
+            .filter(later -> findState(location, later).isPresent())
+            .boxed()
+            .toList();
+    if (!targets.isCreation(number)) {
+      return head.isPresent() && laterJobs.stream().noneMatch(targets::isCreation);
+    }
+    return head.isEmpty()
+        || (laterJobs.isEmpty()
+            && !table.isInCatalog()
+            && Tombstone.read(table).lastPointerNumber() > 0
+            && !predatesJob(head.get(), targets));
+  }
+
+  /** Returns whether {@code head} has a snapshot from before the script's first remaining job. */
+  private boolean predatesJob(TableHead head, ScriptTargets targets) {
+    return IntStream.rangeClosed(1, script.listStatements().size())
+        .boxed()
+        .flatMap(
+            number ->
+                targets
+                    .findWrittenTable(number)
+                    .flatMap(table -> findState(table, number))
+                    .stream())
+        .findFirst()
+        .filter(
+            state ->
+                head.metadata().snapshots().stream()
+                    .anyMatch(snapshot -> snapshot.timestampMillis() < state.openedAtMillis()))
+        .isPresent();
   }
 
   /** Stores the inventory of a statement's inputs outside its {@code table}. */
@@ -96,13 +137,30 @@ record PublishedStatements(Environment environment, SqlRequest script) {
         ? List.of()
         : checkInputs(
             isScriptFinished,
-            () ->
-                InputChanges.checkDroppedJob(
-                    openTable(table),
-                    script.formatJobId(number),
-                    locateInventory(number),
-                    script.inputs(),
-                    name -> isOutsideInput(name, writtenTables)));
+            () -> {
+              requireInventory(number, writtenTables);
+              return InputChanges.checkDroppedJob(
+                  openTable(table),
+                  script.formatJobId(number),
+                  locateInventory(number),
+                  script.inputs(),
+                  name -> isOutsideInput(name, writtenTables));
+            });
+  }
+
+  /** Release 0.4.0 dropped a table without copying the inventories of the script's jobs. */
+  private void requireInventory(int number, Set<Location> writtenTables) {
+    String sql = script.listStatements().get(number - 1);
+    List<String> names =
+        script.inputs().keySet().stream()
+            .filter(name -> isOutsideInput(name, writtenTables))
+            .filter(name -> TableReferences.containsWord(sql, name))
+            .toList();
+    if (!names.isEmpty() && environment.store().headObject(locateInventory(number)).isEmpty()) {
+      throw StagewriteException.ofInvalidInput(
+          "Job '%s' was already published in a table that its script has dropped, and this run wrote nothing. An earlier release kept no inventory, so a change of the inputs %s cannot be ruled out. If they have changed, use another job id",
+          script.formatJobId(number), names);
+    }
   }
 
   /** The digest keeps apart the scripts that had one id before and after a loss of the record. */
@@ -118,7 +176,8 @@ record PublishedStatements(Environment environment, SqlRequest script) {
    *
    * @param writtenTables those of the script, whose changes are no changes of its inputs
    * @param isScriptFinished otherwise a replaced input file only gives a warning
-   * @param shouldRestart lets an unfinished script continue if a rollback cannot be ruled out
+   * @param shouldRestart lets an unfinished script continue if a rollback cannot be ruled out, or
+   *     the version has a defect
    * @throws StagewriteException JOB_UNDONE if the table no longer has that version's changes
    */
   JobProgress confirmCommit(
@@ -160,6 +219,10 @@ record PublishedStatements(Environment environment, SqlRequest script) {
     if (head.isRolledBack(commit.version())) {
       throw describeRollback(key, commit);
     }
+    if (isScriptFinished || !shouldRestart) {
+      commit.checkDefect();
+    }
+    commit.describeDefect().ifPresent(warnings::add);
     warnings.addAll(
         checkInputs(
             isScriptFinished,

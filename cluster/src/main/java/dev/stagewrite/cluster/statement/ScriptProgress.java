@@ -200,7 +200,7 @@ final class ScriptProgress {
 
   /**
    * Format version 3 names only the last job, so only its table shows whether a condition held. A
-   * creation counts as skipped only while its table exists.
+   * statement counts as skipped only if no drop or restore can have removed its job.
    */
   private boolean hasPublishedInVersion3(int number) {
     return targets
@@ -211,7 +211,7 @@ final class ScriptProgress {
                     || (number == state.statementNumber()
                         ? state.commit() != null
                         : published.findState(table, number).map(JobState::result).isPresent()
-                            || (targets.isCreation(number) && !published.hasTable(table))))
+                            || published.mayHaveLostJob(table, number)))
         .isPresent();
   }
 }

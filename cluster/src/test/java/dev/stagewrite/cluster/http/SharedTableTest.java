@@ -15,12 +15,14 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.VersionManager;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -91,6 +93,25 @@ class SharedTableTest {
     assertThatThrownBy(() -> createClient("bob").runScript(script, state -> {}))
         .hasMessageContainingAll("user 'ann'", "committed as version 2");
     assertThat(runJob("ann", submission).isAlreadyCommitted()).isTrue();
+  }
+
+  @Test
+  void stateWithoutUserIsRefusedOnlyIfItsExpiryRecordedNone() {
+    cluster.startWorker(1);
+    runJob("ann", submission);
+    removeUserFromState("job");
+    createClient("ann")
+        .runScript(
+            SqlSubmission.of(SqlRequest.of("next", "INSERT INTO billing.invoices VALUES (2)")),
+            state -> {});
+    new VersionManager(table).expireVersions(Duration.ZERO, 1, false);
+
+    assertThatThrownBy(() -> runJob("bob", submission)).hasMessageContaining("user 'ann'");
+    assertThat(runJob("ann", submission).isAlreadyCommitted()).isTrue();
+
+    removeUserFromState("job");
+
+    assertThatThrownBy(() -> runJob("bob", submission)).hasMessageContaining("did not record");
   }
 
   /** Stores the committed state of {@code jobId} as release 0.4.0 did. */

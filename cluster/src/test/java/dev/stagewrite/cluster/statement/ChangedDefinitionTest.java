@@ -5,12 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
+import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobState;
+import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableLayout;
+import dev.stagewrite.core.testing.ReleasedFormat;
+import dev.stagewrite.planner.QueryPlanner;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.statement.SqlRequest;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangedDefinitionTest extends StatementTestBase {
 
@@ -49,6 +62,69 @@ class ChangedDefinitionTest extends StatementTestBase {
 
     assertThatThrownBy(() -> runJob(JobSubmission.of(query)))
         .hasMessageContainingAll(label, "already published");
+  }
+
+  @Test
+  void planOfEarlierReleaseIsResumedOnlyWithItsViews() {
+    runSql("CREATE VIEW unpinned.v AS SELECT 5 AS n");
+    Table table = getTable("unpinned/t");
+    QueryRequest query = QueryRequest.of("job", table.getLocation(), "FROM unpinned.v", Map.of());
+    new QueryPlanner(environment, 1).openJob(query);
+    ReleasedFormat.removePlannedBase(table, "job");
+    table.writeFile(
+        Job.load(table, "job").getAttachment(TableLayout.INVENTORY_NAME),
+        ReleasedFormat.encodeRecord(3, Map.of("inputs", Map.of())));
+    runJob(JobSubmission.of(query).withCommit(false));
+
+    runSql("CREATE OR REPLACE VIEW unpinned.v AS SELECT 200 AS n");
+
+    assertThatThrownBy(() -> runJob(JobSubmission.of(query)))
+        .hasMessageContainingAll("View unpinned.v", "--restart");
+    runJob(JobSubmission.of(query).withRestart(true));
+    assertThat(selectRows("FROM unpinned.t")).isEqualTo("[[200]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void planOfEarlierReleaseCommitsOnlyToItsTable(boolean isDropped) {
+    String name = "dropped_" + isDropped;
+    String creation = "DROP TABLE IF EXISTS %s.t; CREATE TABLE %1$s.t (n INTEGER)".formatted(name);
+    runSql(creation + ";" + creation);
+    Table table = getTable(name + "/t");
+    QueryRequest query =
+        QueryRequest.of("job", table.getLocation(), "SELECT 1 AS n", Map.of())
+            .withMode(WriteMode.APPEND);
+    new QueryPlanner(environment, 1).openJob(query);
+    JobState state = new JobStateMachine(table, "job").readState().state();
+    Map<Location, byte[]> objects = new HashMap<>();
+    ReleasedFormat.removePlannedBase(table, "job");
+    Stream.of(
+            table.getLayout().getPlanPrefix("job", state.planId()),
+            table.getLayout().getStatesPrefix().resolve("job"))
+        .forEach(
+            prefix ->
+                table
+                    .getStore()
+                    .forEachPage(
+                        prefix,
+                        ObjectStore.Depth.DESCENDANTS,
+                        page ->
+                            page.objects()
+                                .forEach(
+                                    object ->
+                                        objects.put(
+                                            object.location(),
+                                            table.getStore().readObject(object.location())))));
+
+    if (isDropped) {
+      // The plan and the state are stored only after the drop.
+      runSql(creation);
+      objects.forEach(table::writeFile);
+      assertThatThrownBy(() -> runJob(JobSubmission.of(query))).hasMessageContaining("dropped");
+    }
+
+    runJob(JobSubmission.of(query).withRestart(isDropped));
+    assertThat(selectRows("FROM " + name + ".t")).isEqualTo("[[1]]");
   }
 
   @Test

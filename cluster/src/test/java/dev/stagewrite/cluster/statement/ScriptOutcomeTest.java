@@ -214,6 +214,54 @@ class ScriptOutcomeTest extends StatementTestBase {
   }
 
   @Test
+  void recordOfVersion3DoesNotHideTheReplacementOfAConditionallyCreatedTable() throws IOException {
+    runSql(
+        "CREATE TABLE again.kept (a INT); DROP TABLE again.kept; CREATE TABLE again.kept (a INT)");
+    SqlRequest script =
+        SqlRequest.of(
+            "again",
+            """
+            CREATE TABLE IF NOT EXISTS again.kept (a INT); CREATE TABLE IF NOT EXISTS again.t AS SELECT 1 AS a;
+            CREATE TABLE again.u AS FROM again.t""");
+    runScript(script);
+    writeFinishedRecordOfVersion3(script);
+    runScript(script);
+
+    runSql("DROP TABLE again.t; CREATE TABLE again.t (a INTEGER)");
+
+    assertUndone(script, "Job 'again-2'");
+  }
+
+  @Test
+  void recordOfVersion3DoesNotHideTheLossOfAConditionalAlteration() throws IOException {
+    runSql("CREATE TABLE altered.t (a INTEGER)");
+    SqlRequest script =
+        SqlRequest.of(
+            "altered", "ALTER TABLE IF EXISTS altered.t ADD b INT; CREATE TABLE altered.u (a INT)");
+    runScript(script);
+    writeFinishedRecordOfVersion3(script);
+    runScript(script);
+
+    runSql("DROP TABLE altered.t; CREATE TABLE altered.t (a INTEGER)");
+
+    assertUndone(script, "Job 'altered-1'");
+  }
+
+  @Test
+  void droppedJobWithoutAnInventoryIsNotConfirmed() throws IOException {
+    SqlRequest script =
+        createScript(
+            "unlisted",
+            "CREATE TABLE unlisted.s AS SELECT id, quantity FROM source; DROP TABLE unlisted.s",
+            createFeed("unlisted-feed"));
+    runScript(script);
+    Files.delete(
+        getRecord(script).resolveSibling("_inventories/unlisted-1." + script.computeDigest()));
+
+    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("cannot be ruled out");
+  }
+
+  @Test
   void movedRecordIsComparedWithTheTableOfItsWarehouse() throws IOException {
     runSql("CREATE TABLE moved.t AS SELECT 1 AS a");
     Environment standby = environment.withWarehouse(Location.of(directory.resolve("standby")));
@@ -462,6 +510,17 @@ class ScriptOutcomeTest extends StatementTestBase {
       assertThat(selectRows("SHOW VIEWS FROM corrupt"))
           .isEqualTo(sql.startsWith("DROP") ? "[]" : "[[corrupt, v, VIEW]]");
     }
+  }
+
+  private static void writeFinishedRecordOfVersion3(SqlRequest script) throws IOException {
+    Files.write(
+        getRecord(script),
+        ReleasedFormat.encodeRecord(
+            3,
+            Map.of(
+                "digest", script.computeDigest(),
+                "statementNumber", script.listStatements().size(),
+                "isFinished", true)));
   }
 
   private static void restartScript(SqlRequest script) {

@@ -1,5 +1,7 @@
 package dev.stagewrite.core.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Fragment;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,6 +38,9 @@ final class CandidateWriter {
   private static final long CHECK_AGE_MILLIS_PER_FILE = 100;
 
   private static final long MAXIMUM_CHECK_AGE_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  /** After a catalog's commit, more files are checked again only if their checks are old. */
+  private static final long AUDITED_FILE_LIMIT = 1000;
 
   private final Job job;
   private final Table table;
@@ -137,6 +143,20 @@ final class CandidateWriter {
     return candidate;
   }
 
+  /** Describes the defect of {@code candidate}, which a catalog has applied to {@code base}. */
+  Optional<String> findDefect(
+      List<RangeRecord> ranges, CommitBase base, VersionBuilder.Candidate candidate) {
+    return new CommitAuditor(job, requireNonNull(base.head()), candidate, commitChecks)
+        .findDefect(
+            () -> {
+              if (collector.getTotals().fileCount() <= AUDITED_FILE_LIMIT || hasOldFileChecks()) {
+                checkFiles(ranges);
+              }
+              new StagedFileChecker(job).checkVectors(ranges);
+            },
+            checks -> commitChecks.runChecks(writeProposal(candidate, base), checks));
+  }
+
   /** Encodes a commit of the real size and discards it. */
   void warmUpEncoding(CommitBase base) {
     ManifestDescriptor manifest =
@@ -204,16 +224,24 @@ final class CandidateWriter {
   /** Another engine's orphan cleaner can delete a staged file at any time before the commit. */
   private void repeatOldFileChecks(List<RangeRecord> ranges, PhaseTimer timer) {
     long nowMillis = table.getEnvironment().clock().millis();
-    long fileCount = collector.getTotals().fileCount();
-    if (fileCount > 0
-        && nowMillis - oldestCheckMillis
-            > Math.min(MAXIMUM_CHECK_AGE_MILLIS, fileCount * CHECK_AGE_MILLIS_PER_FILE)) {
-      StagedFileChecker fileChecker = new StagedFileChecker(job);
-      ranges.forEach(range -> range.manifests().forEach(fileChecker::addAdoptedManifest));
-      fileChecker.checkAdoptedFiles();
+    if (hasOldFileChecks()) {
+      checkFiles(ranges);
       oldestCheckMillis = nowMillis;
       timer.endPhase("recheck");
     }
+  }
+
+  private boolean hasOldFileChecks() {
+    long fileCount = collector.getTotals().fileCount();
+    return fileCount > 0
+        && table.getEnvironment().clock().millis() - oldestCheckMillis
+            > Math.min(MAXIMUM_CHECK_AGE_MILLIS, fileCount * CHECK_AGE_MILLIS_PER_FILE);
+  }
+
+  private void checkFiles(List<RangeRecord> ranges) {
+    StagedFileChecker fileChecker = new StagedFileChecker(job);
+    ranges.forEach(range -> range.manifests().forEach(fileChecker::addAdoptedManifest));
+    fileChecker.checkAdoptedFiles();
   }
 
   private void checkConflicts(List<RangeRecord> ranges, CommitBase base, long baseVersion) {

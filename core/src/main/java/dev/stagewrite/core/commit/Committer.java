@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,10 @@ public final class Committer {
   private volatile String commitPhases = "";
   private volatile boolean isCancelled;
   private volatile Runnable precondition = () -> {};
+
+  /** A version whose files are written, and what it was built from. */
+  private record Proposed(
+      List<RangeRecord> ranges, CommitBase base, VersionBuilder.Candidate candidate) {}
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -273,7 +278,8 @@ public final class Committer {
    * @param onVisible called once before a normal return, as soon as the version is known to be
    *     visible
    * @throws StagewriteException FRAGMENTS_MISSING or CONFLICT, after which the job is OPEN;
-   *     JOB_ABORTED; or OUTCOME_UNKNOWN, which another call resolves. Nothing is ever deleted.
+   *     JOB_ABORTED; or OUTCOME_UNKNOWN, which another call resolves; CORRUPT_DATA if the published
+   *     version has a {@link CommitResult#defect}. Nothing is ever deleted.
    */
   public CommitResult commitJob(long baseVersion, Consumer<CommitResult> onVisible) {
     if (TableLayout.isInspection(job.getId())) {
@@ -282,6 +288,7 @@ public final class Committer {
     }
     writer.discardStatedManifests();
     int lostRaceCount = 0;
+    Proposed sent = null;
     for (CommitBase prepared = preparedBase.getAndSet(null); ; prepared = null) {
       if (prepared != null && !commitChecks.listChecks(prepared.head()).isEmpty()) {
         // A failed check would be repeated on a fresh head.
@@ -295,7 +302,12 @@ public final class Committer {
               : callWithUnknownOutcome(stateMachine::resolveState);
       if (observation.state().hasEnded()) {
         CommitResult result = getOutcome(job.getId(), observation.state());
+        // The response to this committer's request may have been lost.
+        if (sent != null && sent.candidate().result().version() == result.version()) {
+          result = auditResult(sent, result);
+        }
         onVisible.accept(result);
+        result.checkDefect();
         return result;
       }
       if (!job.isCurrent(observation.state())) {
@@ -306,16 +318,17 @@ public final class Committer {
             job.getPlanId());
       }
       job.checkPlanVersion();
-      VersionBuilder.Candidate candidate;
+      Proposed proposed;
       try {
         List<RangeRecord> ranges = recovery.recoverAllRanges();
-        candidate =
+        Function<CommitBase, Proposed> propose =
+            base ->
+                new Proposed(ranges, base, writer.writeCandidate(ranges, base, baseVersion, timer));
+        proposed =
             prepared != null
-                ? writer.writeCandidate(ranges, prepared, baseVersion, timer)
+                ? propose.apply(prepared)
                 : table.callWithHead(
-                    head ->
-                        writer.writeCandidate(
-                            ranges, readBase(observation, head.orElse(null)), baseVersion, timer));
+                    head -> propose.apply(readBase(observation, head.orElse(null))));
       } catch (StagewriteException e) {
         // A refusal stands only if it rests on a fresh head and no other committer acted meanwhile:
         // its commit looks like a conflict, and the cleanup after it looks like missing records.
@@ -330,6 +343,8 @@ public final class Committer {
         throw StagewriteException.of(
             ErrorCode.FAILURE, "Commit of job '%s' was cancelled", job.getId());
       }
+      sent = proposed;
+      VersionBuilder.Candidate candidate = proposed.candidate();
       Optional<JobStateMachine.Observation> intentState =
           callWithUnknownOutcome(
               () ->
@@ -343,15 +358,44 @@ public final class Committer {
       if (intentState.isPresent()) {
         timer.endPhase("pointer");
         commitPhases = timer.formatFields();
-        onVisible.accept(candidate.result());
+        CommitResult result = auditResult(proposed, candidate.result());
+        onVisible.accept(result);
+        result.checkDefect();
         recordResult(intentState.get(), candidate);
-        return candidate.result();
+        return result;
       }
       // A prepared base is often just outdated.
       if (prepared == null) {
         waitAfterLostRace(lostRaceCount++, startMillis);
       }
     }
+  }
+
+  /** Returns {@code result}, with the defect that a catalog's version has, after recording that. */
+  private CommitResult auditResult(Proposed proposed, CommitResult result) {
+    CommitResult audited = result;
+    try {
+      if (table.isInCatalog()) {
+        audited =
+            writer
+                .findDefect(proposed.ranges(), proposed.base(), proposed.candidate())
+                .map(result::withDefect)
+                .orElse(result);
+      }
+      // Any reader of the state may have recorded the commit without the defect.
+      for (boolean isRecorded = audited.equals(result); !isRecorded; ) {
+        JobStateMachine.Observation current = stateMachine.readState();
+        isRecorded =
+            stateMachine
+                .writeState(
+                    current, current.state().toCommitted(audited, proposed.candidate().tableUuid()))
+                .isPresent();
+      }
+    } catch (StagewriteException e) {
+      LOGGER.warn(
+          "job={} is published, but its audit is incomplete: {}", job.getId(), e.getMessage());
+    }
+    return audited;
   }
 
   /**

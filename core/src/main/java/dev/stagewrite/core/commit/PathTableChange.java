@@ -1,5 +1,6 @@
 package dev.stagewrite.core.commit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
@@ -9,6 +10,7 @@ import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.SnapshotFiles;
 import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.core.table.Tombstone;
 import java.util.Optional;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,24 @@ record PathTableChange(Job job) implements TableChange {
                   + "' was planned on version "
                   + plannedVersion);
     }
+    if (head != null && plannedVersion > 0 && job.hasUnpinnedPlan() && mayBeLaterTable(head)) {
+      throw StagewriteException.of(
+          ErrorCode.CONFLICT,
+          "Commit of job '%s' refused: an earlier release planned it on version %d of a table that may have been dropped since. %s",
+          job.getId(),
+          plannedVersion,
+          Job.RESTART_ADVICE);
+    }
     new PointerHistory(job.getTable()).checkHead(Optional.ofNullable(head));
+  }
+
+  /** A query's session starts after its head was read, so the table had a snapshot by then. */
+  private boolean mayBeLaterTable(TableHead head) {
+    JsonNode startMillis = job.getPlan().producer().path("session").path("nowMillis");
+    return startMillis.isNumber()
+        && head.metadata().snapshots().stream()
+            .allMatch(snapshot -> snapshot.timestampMillis() > startMillis.longValue())
+        && Tombstone.read(job.getTable()).lastPointerNumber() > 0;
   }
 
   @Override

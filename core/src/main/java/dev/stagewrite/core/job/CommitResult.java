@@ -2,11 +2,15 @@ package dev.stagewrite.core.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.JobProperties;
 import dev.stagewrite.core.table.TableHead;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param contentDigest identifies the added rows, in a form that the producer defines; null unless
  *     it stated one
  * @param refresh null unless the job is incremental
+ * @param defect what another engine changed during the catalog's commit, if that made the version
+ *     wrong (rule 31)
  */
 public record CommitResult(
     String jobId,
@@ -30,7 +36,8 @@ public record CommitResult(
     long sizeBytes,
     @Nullable Long removedRowCount,
     @Nullable String contentDigest,
-    @Nullable RefreshReport refresh) {
+    @Nullable RefreshReport refresh,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String defect) {
   // A full overwrite has no parent, so Iceberg's deleted-records does not apply to it.
   private static final String REMOVED_ROW_COUNT_PROPERTY = "stagewrite.removed-row-count";
   private static final String BATCH_COUNT_PROPERTY = "stagewrite.batch-count";
@@ -45,7 +52,17 @@ public record CommitResult(
       long fileCount,
       long sizeBytes,
       @Nullable Long removedRowCount) {
-    this(jobId, version, batchCount, rowCount, fileCount, sizeBytes, removedRowCount, null, null);
+    this(
+        jobId,
+        version,
+        batchCount,
+        rowCount,
+        fileCount,
+        sizeBytes,
+        removedRowCount,
+        null,
+        null,
+        null);
   }
 
   /** Returns a copy with {@code digest}. */
@@ -59,7 +76,8 @@ public record CommitResult(
         sizeBytes,
         removedRowCount,
         digest,
-        refresh);
+        refresh,
+        defect);
   }
 
   /** Returns a copy with {@code report}. */
@@ -73,7 +91,41 @@ public record CommitResult(
         sizeBytes,
         removedRowCount,
         contentDigest,
-        report);
+        report,
+        defect);
+  }
+
+  /** Returns a copy with the defect {@code description}. */
+  public CommitResult withDefect(String description) {
+    return new CommitResult(
+        jobId,
+        version,
+        batchCount,
+        rowCount,
+        fileCount,
+        sizeBytes,
+        removedRowCount,
+        contentDigest,
+        refresh,
+        description);
+  }
+
+  /** Returns the message for a version that has a defect. */
+  public Optional<String> describeDefect() {
+    return Optional.ofNullable(defect)
+        .map(
+            description ->
+                "Job '%s' was published as version %d, but %s. Roll that version back before you write its rows again"
+                    .formatted(jobId, version, description));
+  }
+
+  /** Throws CORRUPT_DATA if the version has a defect. */
+  public void checkDefect() {
+    describeDefect()
+        .ifPresent(
+            message -> {
+              throw StagewriteException.of(ErrorCode.CORRUPT_DATA, "%s", message);
+            });
   }
 
   /** Reads the result from the summary of the job's snapshot. */
@@ -89,7 +141,8 @@ public record CommitResult(
         Long.parseLong(property.apply("added-files-size")),
         removedRowCount == null ? null : Long.valueOf(removedRowCount),
         snapshot.summary().get(CONTENT_DIGEST_PROPERTY),
-        RefreshReport.findInSummary(snapshot.summary()).orElse(null));
+        RefreshReport.findInSummary(snapshot.summary()).orElse(null),
+        null);
   }
 
   /** Reads the result of a job of which {@link TableHead#hasPublished} is true. */

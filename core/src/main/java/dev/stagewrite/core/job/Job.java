@@ -56,6 +56,8 @@ public final class Job {
   /** Release 0.4.0 wrote this version, and its open query jobs continue (rule 29). */
   private static final int MINIMUM_QUERY_PLAN_VERSION = 3;
 
+  private static final int MINIMUM_PINNED_PLAN_VERSION = 4;
+
   private static final int CACHED_CHUNK_COUNT = 8;
   private static final Pattern GENERATION_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,128}");
   private final Table table;
@@ -117,6 +119,11 @@ public final class Job {
           "Job '%s' has a query plan of an earlier release, with formatVersion=%d, which this release neither runs nor commits. %s",
           id, planVersion, RESTART_ADVICE);
     }
+  }
+
+  /** Returns whether the plan is of a release that recorded neither its views nor its table. */
+  public boolean hasUnpinnedPlan() {
+    return planVersion < MINIMUM_PINNED_PLAN_VERSION;
   }
 
   boolean hasOutdatedQuery() {

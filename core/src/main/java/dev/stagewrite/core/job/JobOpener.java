@@ -246,7 +246,11 @@ public final class JobOpener {
       new StateReconciler(table, jobId).checkUser(state);
     }
     if (table.isInCatalog() && state.result() != null) {
-      new StateReconciler(table, jobId).checkAncestryKnown(table.loadHead(), state.result());
+      TableHead head = table.loadHead();
+      new StateReconciler(table, jobId).checkAncestryKnown(head, state.result());
+      if (!head.isRolledBack(state.result().version())) {
+        state.result().checkDefect();
+      }
     }
     if (job != null && job.hasOutdatedQuery()) {
       if (state.status() == JobState.Status.COMMITTING) {

@@ -183,6 +183,25 @@ public record JobState(
         user);
   }
 
+  /** Returns this state with {@code defaultUser}, unless it names a user. */
+  JobState withDefaultUser(@Nullable String defaultUser) {
+    return new JobState(
+        status,
+        revision,
+        planId,
+        planHash,
+        generations,
+        optionsHash,
+        openedAtMillis,
+        deadlineMillis,
+        intent,
+        result,
+        abortReason,
+        tableUuid,
+        isExpired,
+        user == null ? defaultUser : user);
+  }
+
   /** Returns the successor of a job that will never commit. */
   public JobState toAborted(String reason) {
     return createSuccessor(Status.ABORTED, null, null, reason);

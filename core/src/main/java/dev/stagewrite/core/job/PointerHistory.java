@@ -64,16 +64,55 @@ public final class PointerHistory {
           e.getMessage());
       return;
     }
-    if (!laterValues.isEmpty()
-        && (laterValues.lastKey() > number + 1
-            || laterValues.values().stream().flatMap(List::stream).anyMatch(this::isCommitted))
-        && table.getLastNumber(table.findHead().orElse(null)) == number) {
+    if (laterValues.isEmpty()) {
+      return;
+    }
+    List<String> values = laterValues.values().stream().flatMap(List::stream).toList();
+    Optional<String> evidence =
+        laterValues.lastKey() > number + 1 || values.stream().anyMatch(this::isCommitted)
+            ? Optional.of("it had reached number " + Math.min(number + 1, laterValues.lastKey()))
+            : head.flatMap(found -> findRefChange(found, values));
+    if (evidence.isPresent() && table.getLastNumber(table.findHead().orElse(null)) == number) {
       throw table.describeContradiction(
           "the version pointer is "
               + head.map(found -> "at " + found.pointerValue()).orElse("missing")
-              + ", although it had reached number "
-              + Math.min(number + 1, laterValues.lastKey()));
+              + ", although "
+              + evidence.get());
     }
+  }
+
+  /**
+   * Release 0.1.0 left no record of a rollback or tag, so one that follows {@code head} was either
+   * interrupted or undone by a restore. Only {@code repair} then records the head.
+   */
+  private Optional<String> findRefChange(TableHead head, List<String> laterValues) {
+    return laterValues.stream()
+        .flatMap(value -> findHead(value).stream())
+        .filter(
+            later ->
+                !head.hasPointerRecord()
+                    && !later.hasChecksum()
+                    && later.metadata().lastSequenceNumber() == head.metadata().lastSequenceNumber()
+                    && !later.metadata().refs().equals(head.metadata().refs()))
+        .findFirst()
+        .map(
+            later ->
+                "release 0.1.0 then began the rollback or tag in %s. A repair keeps the pointer, so repeat that command afterwards if it had succeeded"
+                    .formatted(later.pointerValue()));
+  }
+
+  /** Does {@link Table#loadHead} and {@link #checkHead}, for a reader that may be denied either. */
+  public TableHead loadCheckedHead() {
+    TableHead head = table.loadHead();
+    try {
+      checkHead(Optional.of(head));
+    } catch (StagewriteException e) {
+      if (e.getCode() == ErrorCode.CORRUPT_DATA || !e.getCode().isConclusive()) {
+        throw e;
+      }
+      LOGGER.debug("The version pointer is not checked: {}", e.getMessage());
+    }
+    return head;
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.UserAccessException;
 import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.AvroHeader;
@@ -124,9 +125,9 @@ public final class StateReconciler {
           || findExclusion(current.state(), head).isPresent()) {
         throw table.describeReplacement();
       }
-      if (current.state().isExpired()
-          || stateMachine.writeState(current, current.state().toExpired()).isPresent()) {
-        writeExpiredState(current.state(), result, head);
+      JobState state = current.state().withDefaultUser(findUserOfVersion(head).orElse(null));
+      if (state.isExpired() || stateMachine.writeState(current, state.toExpired()).isPresent()) {
+        writeExpiredState(state, result, head);
         return;
       }
     }
@@ -210,22 +211,24 @@ public final class StateReconciler {
     UserRights rights = table.getEnvironment().getRights();
     CommitResult result = state.result();
     if (rights != null && result != null) {
-      Optional.ofNullable(state.user())
-          .or(this::findUserOfVersion)
-          .ifPresent(
-              user ->
-                  rights.checkJobOwner(
-                      jobId,
-                      user.equals(JobState.ADMINISTRATOR) ? null : user,
-                      "committed as version " + result.version()));
+      String user =
+          Optional.ofNullable(state.user())
+              .or(() -> table.findHead().flatMap(this::findUserOfVersion))
+              .orElseThrow(
+                  () ->
+                      new UserAccessException(
+                          "Job '%s' was already published as version %d, which has expired, and this run wrote nothing. An earlier release did not record whether user '%s' opened it. If these are other rows, use another job id"
+                              .formatted(jobId, result.version(), rights.name())));
+      rights.checkJobOwner(
+          jobId,
+          user.equals(JobState.ADMINISTRATOR) ? null : user,
+          "committed as version " + result.version());
     }
   }
 
   /** A state of release 0.4.0 names no user, but the job's snapshot does while it is retained. */
-  private Optional<String> findUserOfVersion() {
-    return table
-        .findHead()
-        .flatMap(head -> head.findSnapshotOfJob(jobId))
+  private Optional<String> findUserOfVersion(TableHead head) {
+    return head.findSnapshotOfJob(jobId)
         .map(
             snapshot ->
                 snapshot.summary().getOrDefault(TableHead.USER_PROPERTY, JobState.ADMINISTRATOR));
@@ -429,6 +432,9 @@ public final class StateReconciler {
                   head,
                   current -> {
                     current.ifPresent(found -> checkFilesUnreferenced(found, 0));
+                    current
+                        .filter(found -> !TableLayout.isInspection(jobId))
+                        .ifPresent(found -> TableUpgrader.completeLostStates(table, found));
                     current.ifPresent(this::checkNotExpired);
                     return current;
                   });

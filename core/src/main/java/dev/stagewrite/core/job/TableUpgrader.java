@@ -4,9 +4,15 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.table.WriterVersion;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.apache.iceberg.Snapshot;
 
 /** Completes the records of a table that only releases before 0.4.0 have written (rule 28). */
 public final class TableUpgrader {
+  /** A metadata file can be large. */
+  private static final int METADATA_CONCURRENCY = 4;
+
   private TableUpgrader() {}
 
   /**
@@ -19,11 +25,57 @@ public final class TableUpgrader {
       return;
     }
     StateReconciler.completeExpiredStates(table, head);
+    completeLostStates(table, head);
     table
         .getEnvironment()
         .parallelism()
         .forEach(
             JobStateMachine.listJobIds(table).stream().filter(TableLayout::isJobId).toList(),
             jobId -> new JobStateMachine(table, jobId).upgradeEndedState());
+  }
+
+  /**
+   * Creates the second copy for each job that an earlier release expired, whose state is lost, and
+   * whose snapshot a file of the metadata log still has. Idempotent.
+   */
+  static void completeLostStates(Table table, TableHead head) {
+    if (head.isInCatalog()
+        || !WriterVersion.admitsEarlierReleases(head)
+        || head.metadata().snapshots().size() == head.metadata().lastSequenceNumber()) {
+      return;
+    }
+    Map<String, Snapshot> expiredSnapshots = new ConcurrentSkipListMap<>();
+    PointerHistory history = new PointerHistory(table);
+    table
+        .getEnvironment()
+        .parallelism()
+        .limitTo(METADATA_CONCURRENCY)
+        .forEach(
+            head.metadata().previousFiles(),
+            entry ->
+                table
+                    .getLayout()
+                    .findPointerValue(table.locateFile(entry.file()))
+                    .flatMap(history::findHead)
+                    .stream()
+                    .flatMap(earlier -> earlier.metadata().snapshots().stream())
+                    .filter(snapshot -> head.metadata().snapshot(snapshot.snapshotId()) == null)
+                    .forEach(
+                        snapshot ->
+                            expiredSnapshots.put(CommitResult.of(snapshot).jobId(), snapshot)));
+    expiredSnapshots.keySet().removeIf(head::hasPublished);
+    expiredSnapshots
+        .keySet()
+        .removeAll(JobStateMachine.findStates(table, expiredSnapshots.keySet()).keySet());
+    expiredSnapshots.forEach(
+        (jobId, snapshot) -> {
+          if (table.getStore().headObject(table.getLayout().getExpiredState(jobId)).isEmpty()) {
+            new StateReconciler(table, jobId)
+                .writeExpiredState(
+                    StateReconciler.createUnknownState(snapshot.timestampMillis()),
+                    CommitResult.of(snapshot),
+                    head);
+          }
+        });
   }
 }

@@ -15,6 +15,7 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
+import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
@@ -62,6 +63,51 @@ class RestoreTest {
     new TableRepairer(fixture.table).restorePointer(false);
     new Committer(job).commitJob();
     assertThat(fixture.readRows()).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pointerFromBeforeFinalRollbackOrTagOfFirstReleaseNeedsRepair(boolean isRollback) {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", APPEND, "b");
+    byte[] backup = fixture.store.readObject(pointer);
+    if (isRollback) {
+      new VersionManager(fixture.table).rollBack(1, false);
+    } else {
+      new VersionManager(fixture.table).createTag("audit", null, false);
+    }
+    ReleasedFormat.downgradeTable(fixture);
+    PointerHistory history = new PointerHistory(fixture.table);
+    assertThat(history.loadCheckedHead().getNumber()).isEqualTo(3);
+    fixture.table.writeFile(pointer, ReleasedFormat.downgradePointer(backup));
+
+    assertFailure(history::loadCheckedHead, ErrorCode.CORRUPT_DATA, "rollback or tag");
+    assertFailure(() -> fixture.commitJob("third", APPEND, "c"), ErrorCode.CORRUPT_DATA, "repair");
+
+    new TableRepairer(fixture.table).restorePointer(false);
+    fixture.commitJob("third", APPEND, "c");
+    assertThat(fixture.readRows()).containsExactly("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void metadataLogProtectsIdThatFirstReleaseExpired(boolean isUpdatedFirst) {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    new GarbageCollector(fixture.table).collectTable(false);
+    ReleasedFormat.downgradeTable(fixture);
+    if (isUpdatedFirst) {
+      Job job = fixture.stageJob("third", APPEND, "c");
+      deleteObjects("_states/first/");
+      new Committer(job).commitJob();
+    }
+    deleteObjects("_states/first/");
+
+    assertFailure(
+        () -> fixture.openJob("first", APPEND, 1),
+        ErrorCode.CORRUPT_DATA,
+        "already published as version 1");
   }
 
   @Test

@@ -5,7 +5,6 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.Job;
@@ -15,7 +14,6 @@ import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -23,29 +21,13 @@ import java.util.Map;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Jobs on a catalog table to which another engine has added delete files. */
-class CatalogDeleteFilesTest {
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
-
-  @BeforeEach
-  void startCatalog() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, TableIdentifier.of("billing", "invoices"));
-  }
+class CatalogDeleteFilesTest extends CatalogTestBase {
 
   @Test
   void keepsDeleteFilesAndRefusesRewriteThatMissedOne() {

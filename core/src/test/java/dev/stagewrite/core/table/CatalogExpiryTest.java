@@ -13,30 +13,17 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.StagedFile;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The outcome of a job is known after another engine has expired its version. */
-class CatalogExpiryTest {
-  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
-
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
+class CatalogExpiryTest extends CatalogTestBase {
 
   @BeforeEach
-  void startCatalog() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, INVOICES);
+  void createTable() {
     fixture.commitJob("base", APPEND, "a");
   }
 

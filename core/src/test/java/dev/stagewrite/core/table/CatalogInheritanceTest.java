@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Attempt;
 import dev.stagewrite.core.job.FileMetrics;
@@ -19,7 +18,6 @@ import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
-import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestCatalog;
@@ -42,7 +40,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -51,30 +48,13 @@ import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit to a catalog table keeps what another engine wrote. */
-class CatalogInheritanceTest {
-  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
-
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
-
-  @BeforeEach
-  void startCatalog() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, INVOICES);
-  }
+class CatalogInheritanceTest extends CatalogTestBase {
 
   @Test
   void keepsSpellingOfManifestPaths() {

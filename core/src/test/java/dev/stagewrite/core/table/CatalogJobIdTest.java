@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
@@ -22,34 +21,16 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.status.JobSummary;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.ReleasedFormat;
-import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Job ids belong to a catalog table's UUID, and not to its name or its properties. */
-class CatalogJobIdTest {
-  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
+class CatalogJobIdTest extends CatalogTestBase {
   private static final TableIdentifier CHARGES = TableIdentifier.of("billing", "charges");
-
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
-
-  @BeforeEach
-  void startCatalog() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, INVOICES);
-  }
 
   @Test
   void expiredJobStaysCommittedAfterRename() {

@@ -6,43 +6,26 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.DefinitionEditor;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.testing.TestCatalog;
-import dev.stagewrite.core.testing.TestTable;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.UpdateSchema;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A commit never gives a mapped name a new field id. */
-class CatalogNameMappingTest {
-  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
+class CatalogNameMappingTest extends CatalogTestBase {
   private static final String PROPERTY = "schema.name-mapping.default";
 
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
-
   @BeforeEach
-  void startCatalog() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, INVOICES);
+  void createTable() {
     fixture.commitJob("base", APPEND, "a");
     engine.changeTable(
         table ->

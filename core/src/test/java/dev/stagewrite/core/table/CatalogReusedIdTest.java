@@ -5,41 +5,26 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit returns to an unused schema or spec, whose id a rival may give to other fields. */
-class CatalogReusedIdTest {
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
+class CatalogReusedIdTest extends CatalogTestBase {
 
   @BeforeEach
-  void startCatalog() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, TableIdentifier.of("billing", "invoices"));
+  void createTable() {
     fixture.commitJob("base", APPEND, "a");
   }
 
@@ -127,16 +112,5 @@ class CatalogReusedIdTest {
     TableMetadata base = operations.refresh();
     operations.commit(
         base, TableMetadata.buildFrom(base).addSchema(base.schema().select(columnName)).build());
-  }
-
-  private void changeDuringCommit(Consumer<org.apache.iceberg.Table> change) {
-    catalog.fault =
-        (request, handler) -> {
-          if (request.body() != null) {
-            catalog.fault = TestCatalog.NO_FAULT;
-            engine.changeTable(change);
-          }
-          return handler.get();
-        };
   }
 }

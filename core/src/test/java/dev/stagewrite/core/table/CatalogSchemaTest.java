@@ -6,45 +6,26 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Jobs on a catalog table whose schema or partition spec another engine has changed. */
-class CatalogSchemaTest {
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
+class CatalogSchemaTest extends CatalogTestBase {
   private int jobCount;
-
-  @BeforeEach
-  void startCatalog() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, TableIdentifier.of("billing", "invoices"));
-  }
 
   @ParameterizedTest
   @EnumSource(names = {"APPEND", "OVERWRITE"})

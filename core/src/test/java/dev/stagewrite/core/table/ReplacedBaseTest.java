@@ -6,7 +6,6 @@ import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.ErrorCode;
-import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
@@ -14,15 +13,11 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.Rewrite;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
-import dev.stagewrite.core.storage.Location;
-import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,20 +25,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Another engine changes a job's base, and the table keeps its version number. */
-class ReplacedBaseTest {
-  private static final TableIdentifier INVOICES = TableIdentifier.of("billing", "invoices");
-  @AutoClose private TestCatalog catalog;
-  private TestTable fixture;
-  private OtherEngine engine;
+class ReplacedBaseTest extends CatalogTestBase {
 
   @BeforeEach
-  void createTable() throws Exception {
-    catalog = new TestCatalog(TestTable.LOCATION);
-    fixture =
-        new TestTable(
-            Location.parse("iceberg://lake/billing/invoices"),
-            Catalogs.of(catalog.getProperties()));
-    engine = new OtherEngine(catalog, fixture, INVOICES);
+  void createTable() {
     fixture.commitJob("first", APPEND, "a");
   }
 

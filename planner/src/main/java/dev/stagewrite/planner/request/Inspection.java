@@ -2,6 +2,7 @@ package dev.stagewrite.planner.request;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.VersionChecker;
+import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableLayout;
@@ -59,7 +60,8 @@ public record Inspection(
    * {@code version} is null.
    */
   public static Inspection ofTable(Table table, @Nullable Long version, int rowLimit) {
-    return ofSnapshot(table.loadHead().getSnapshot(version), null, 0, rowLimit);
+    return ofSnapshot(
+        new PointerHistory(table).loadCheckedHead().getSnapshot(version), null, 0, rowLimit);
   }
 
   /** Returns an inspection that reads only the inputs of its request, and not its table. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectInfo;
 import dev.stagewrite.core.storage.ObjectStore;
@@ -218,7 +219,7 @@ public final class InputLocator {
               String hint = new String(pointer.content(), UTF_8);
               return () ->
                   TableHead.parseNumber(hint).isPresent()
-                      ? table.loadHead().metadata()
+                      ? new PointerHistory(table).loadCheckedHead().metadata()
                       : readMetadata(resolveHint(table.getLayout(), hint.strip()));
             });
   }

@@ -2,6 +2,8 @@ package dev.stagewrite.planner.statement;
 
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.job.JobDefinition;
+import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.source.PinnedDefinition;
@@ -21,6 +23,34 @@ public final class DefinitionChecker {
                   "%s was replaced or dropped after job '%s' was planned. Nothing was published. To plan the job again, add --restart",
                   label, job.getId());
             });
+  }
+
+  /**
+   * Refuses to resume a plan of release 0.4.0, which pinned no view or macro, unless {@code
+   * planner} expands none now, or expands them to the same query.
+   */
+  public static void checkUnpinnedJob(Job job, JobOpener.Planner planner) {
+    if (!job.hasUnpinnedPlan() || job.getTable().getEnvironment().warehouse() == null) {
+      return;
+    }
+    JobDefinition current;
+    try {
+      current = planner.defineJob(job.getTable().findHead());
+    } catch (StagewriteException e) {
+      throw new StagewriteException(
+          e.getCode(),
+          "Job '%s' was planned by an earlier release, and its views and macros cannot be compared: %s"
+              .formatted(job.getId(), e.getMessage()),
+          e);
+    }
+    List<String> labels =
+        PinnedDefinition.listForDefinition(current).stream().map(PinnedDefinition::label).toList();
+    if (!labels.isEmpty()
+        && !current.producer().path("sql").equals(job.getPlan().producer().path("sql"))) {
+      throw StagewriteException.ofInvalidInput(
+          "One of %s may have been replaced after an earlier release planned job '%s'. Nothing was published. To plan the job again, add --restart",
+          labels, job.getId());
+    }
   }
 
   /** Refuses to report the commit in {@code state} after such a change. */

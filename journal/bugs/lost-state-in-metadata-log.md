@@ -1,0 +1,8 @@
+# An append that release 0.1.0 had expired committed again after the loss of its state
+
+- **Found by:** the project; it was a known issue.
+- **Cause:** [The earlier argument](lost-state-in-catalog.md) assumes that the metadata log has moved on. In the reported case it had not, and nothing read it.
+- **Fix:** Until a path table's first update by release 0.4.0 or later, opening a job, and that update, give each job in the log's files that has no state its second copy.
+- **Cost:** Up to 100 metadata files are read, until that update, and only if a version has expired.
+- **What remains:** Jobs that have left the log, tables that 0.4.0 updated after the loss, and catalog tables.
+- **Test:** `RestoreTest.metadataLogProtectsIdThatFirstReleaseExpired`.
