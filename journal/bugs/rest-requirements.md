@@ -10,7 +10,7 @@ the current schema id, the default spec id, the default sort order id, the last 
 Setting a property changes none of those values, and no update fails because of a property: `set-properties` and `remove-properties` are unconditional. So every request that the catalog accepts before the rival's change
 is also accepted after it, and no fix is possible. A check that Stagewrite stores is covered, because it adds a snapshot.
 
-**Test:** `CatalogKnownIssuesTest.storedCheckBindsCommitInFlight`.
+**Test:** `CatalogAuditTest`; the race is now [detected afterwards](catalog-commit-audit.md).
 
 ## A spec id that is given to other fields during the request
 
@@ -28,4 +28,4 @@ An earlier version of this entry claimed that no request could detect the race, 
 | Make S the default in a request of its own | A commit that then fails has changed the table's partitioning. The rival can still move the default away, and back to a new S |
 | Refuse to return to an unused spec | The catalog gives those fields no other id, so the table could never have that partitioning again |
 
-**Test:** `CatalogKnownIssuesTest.reusedSpecIdKeepsItsFieldsDuringCommit`.
+**Test:** `CatalogAuditTest`; the race is now [detected afterwards](catalog-commit-audit.md).
