@@ -8,4 +8,4 @@
 - **Rejected:** Reopening the aborted job, because cleanup and the coordinators rely on a final state. An attempt number in the script's record, which can be lost, and which a script without a warehouse lacks.
 - **Scope:** A script of one statement keeps one job. dbt restarts every append and takes another id after an abort, so a replaced job would double its rows.
 - **Cost:** One GET for each write of a script with several statements.
-- **Tests:** `ScriptOutcomeTest.restartReplacesEachAbortedJobOfAStatement` and the two after it.
+- **Tests:** `AbortedStatementTest`.

@@ -3,7 +3,6 @@ package dev.stagewrite.cluster.statement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.coordinator.InProcessCluster;
@@ -52,63 +51,6 @@ class ScriptOutcomeTest extends StatementTestBase {
     assertUndone(script, "ROLLED_BACK");
     assertThat(selectRows("FROM undone.t")).isEqualTo("[[1]]");
     assertThat(selectRows("FROM undone.u")).isEqualTo("[[3]]");
-  }
-
-  @Test
-  void restartReplacesEachAbortedJobOfAStatement() throws IOException {
-    runSql("CREATE TABLE aborted.s AS SELECT 'x' AS a; CREATE TABLE aborted.t AS SELECT 0 AS a");
-    SqlRequest script =
-        SqlRequest.of(
-            "aborted",
-            """
-            INSERT INTO aborted.t VALUES (1); INSERT INTO aborted.t SELECT a::INTEGER FROM aborted.s;
-            INSERT INTO aborted.t VALUES (3)""");
-    for (String jobId : List.of("aborted-2", "aborted-2.attempt-2")) {
-      assertThatThrownBy(() -> restartScript(script)).hasMessageContaining("Could not convert");
-      cluster.abortJob(new JobKey(getTable("aborted/t").getLocation(), jobId));
-      assertThatThrownBy(() -> runScript(script))
-          .hasMessageContainingAll("Job '" + jobId + "' was aborted", "--restart");
-    }
-    runSql("UPDATE aborted.s SET a = '2'");
-
-    restartScript(script);
-    runScript(script);
-    Files.delete(getRecord(script));
-    restartScript(script);
-
-    assertThat(selectRows("FROM aborted.t ORDER BY a")).isEqualTo("[[0], [1], [2], [3]]");
-    new VersionManager(getTable("aborted/t")).rollBack(2, null, /* isDryRun= */ false);
-    assertUndone(script, "Job 'aborted-2.attempt-3'");
-  }
-
-  @Test
-  void dropWithoutARecordSparesTheTableOfAReplacedJob() throws IOException {
-    runSql("CREATE TABLE spared.s AS SELECT 'x' AS a");
-    SqlRequest script =
-        SqlRequest.of(
-            "spared",
-            "DROP TABLE IF EXISTS spared.t; CREATE TABLE spared.t AS SELECT a::INTEGER AS a FROM spared.s");
-    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("Could not convert");
-    cluster.abortJob(new JobKey(getTable("spared/t").getLocation(), "spared-2"));
-    runSql("UPDATE spared.s SET a = '1'");
-    restartScript(script);
-    runSql("INSERT INTO spared.t VALUES (2)");
-    Files.delete(getRecord(script));
-
-    assertThat(runScript(script).job().isAlreadyCommitted()).isTrue();
-    assertThat(selectRows("FROM spared.t ORDER BY a")).isEqualTo("[[1], [2]]");
-  }
-
-  /** dbt restarts every append, and continues under another id after an abort. */
-  @Test
-  void restartDoesNotReplaceTheAbortedJobOfASingleStatement() {
-    runSql("CREATE TABLE single.s AS SELECT 'x' AS a");
-    SqlRequest script =
-        SqlRequest.of("single", "CREATE TABLE single.t AS SELECT a::INTEGER AS a FROM single.s");
-    assertThatThrownBy(() -> runScript(script)).hasMessageContaining("Could not convert");
-    cluster.abortJob(new JobKey(getTable("single/t").getLocation(), "single-1"));
-
-    assertThatThrownBy(() -> restartScript(script)).hasMessageContaining("was aborted");
   }
 
   @Test
@@ -523,10 +465,6 @@ class ScriptOutcomeTest extends StatementTestBase {
                 "isFinished", true)));
   }
 
-  private static void restartScript(SqlRequest script) {
-    cluster.getStatements().runScript(new SqlSubmission(script, 1, true, 0, null), state -> {});
-  }
-
   private static List<String> listMessages(SqlRequest script) {
     List<String> messages = new ArrayList<>();
     cluster
@@ -596,16 +534,5 @@ class ScriptOutcomeTest extends StatementTestBase {
         Map.of(),
         "UTC",
         100);
-  }
-
-  private static Path getRecord(SqlRequest script) {
-    return environment.warehouse().resolve("_scripts/" + script.jobId()).toPath();
-  }
-
-  private static void assertUndone(SqlRequest script, String expectedMessage) {
-    assertThatThrownBy(() -> runScript(script))
-        .hasMessageContaining(expectedMessage)
-        .extracting(StagewriteException::getCodeOf)
-        .isEqualTo(ErrorCode.JOB_UNDONE);
   }
 }

@@ -86,4 +86,15 @@ abstract class StatementTestBase {
         .verifyTable(getTable(path).getLocation(), null, true)
         .requireValid();
   }
+
+  static Path getRecord(SqlRequest script) {
+    return environment.warehouse().resolve("_scripts/" + script.jobId()).toPath();
+  }
+
+  static void assertUndone(SqlRequest script, String expectedMessage) {
+    assertThatThrownBy(() -> runScript(script))
+        .hasMessageContaining(expectedMessage)
+        .extracting(StagewriteException::getCodeOf)
+        .isEqualTo(ErrorCode.JOB_UNDONE);
+  }
 }
