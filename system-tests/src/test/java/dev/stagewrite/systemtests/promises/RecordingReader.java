@@ -148,6 +148,12 @@ final class RecordingReader {
     return files;
   }
 
+  /** Returns the rows of the current version, and records nothing. */
+  Map<RowGroup, RowDigest> digestCurrentRows() {
+    TableMetadata metadata = loadFromPointer().orElseThrow();
+    return digestFiles(planFiles(metadata, metadata.currentSnapshot()), metadata.schema());
+  }
+
   /** Returns the table's versions, or empty if the store did not answer. */
   Optional<Versions> findVersions() {
     Event.Call call =
@@ -164,7 +170,7 @@ final class RecordingReader {
   private List<Location> readSnapshot(
       Event.Source source, long startNanos, TableMetadata metadata, Snapshot snapshot) {
     long endNanos = history.getNanos();
-    Map<RowGroup, RowDigest> rows = new HashMap<>();
+    Map<RowGroup, RowDigest> rows = Map.of();
     List<Location> files = new ArrayList<>();
     String missingFile = null;
     try {
@@ -173,14 +179,7 @@ final class RecordingReader {
         files.add(Location.parse(task.file().location()));
         task.deletes().forEach(vector -> files.add(Location.parse(vector.location())));
       }
-      table
-          .getEnvironment()
-          .parallelism()
-          .limitTo(4)
-          .map(tasks, task -> readFile(task, metadata.schemasById().get(snapshot.schemaId())))
-          .forEach(
-              groups ->
-                  groups.forEach((group, digest) -> rows.merge(group, digest, RowDigest::addRows)));
+      rows = digestFiles(tasks, metadata.schemasById().get(snapshot.schemaId()));
     } catch (StagewriteException e) {
       if (e.getCode() != ErrorCode.OBJECT_CHANGED) {
         throw e;
@@ -207,6 +206,19 @@ final class RecordingReader {
                     .filter(latest -> latest.snapshot(snapshot.snapshotId()) != null)
                     .isPresent()));
     return files;
+  }
+
+  private Map<RowGroup, RowDigest> digestFiles(List<FileScanTask> tasks, Schema schema) {
+    Map<RowGroup, RowDigest> rows = new HashMap<>();
+    table
+        .getEnvironment()
+        .parallelism()
+        .limitTo(4)
+        .map(tasks, task -> readFile(task, schema))
+        .forEach(
+            groups ->
+                groups.forEach((group, digest) -> rows.merge(group, digest, RowDigest::addRows)));
+    return rows;
   }
 
   private List<FileScanTask> planFiles(TableMetadata metadata, Snapshot snapshot) {
