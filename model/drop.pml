@@ -126,7 +126,8 @@ end:
 
 /*
  * Two processes drop table 1, and table 2 is created at its location. Each PUT of a marker, and the
- * first pointer update of table 1, may be applied again at any later time.
+ * first pointer update of table 1, may be applied again at any later time. That update is repeated
+ * unchanged: a copy of its metadata file with a later time (rule 6) could be stored after the drop.
  *
  * Checked: table 2 can be created, is never refused, and keeps its pointer and its files.
  */
@@ -156,6 +157,9 @@ end:
 }
 
 proctype repeated_pointer() {
+#ifdef OMIT_UNCHANGED_FIRST_INTENT
+  table_files = table_files | BIT(1);
+#endif
 end:
   d_step { pointer_table == 0 -> pointer_table = 1 }
 }

@@ -18,4 +18,7 @@ tells the two apart, and `copy` cannot see a request in flight.
 | Readers ignore a record whose metadata file is missing | A restore of `metadata/` to before the last commit leaves the same objects, and must be detected (rule 25) |
 | The writer deletes its record if its metadata file is gone | Only maintenance deletes objects (`DependencyTest`), and a writer that is killed with the request in flight still leaves it |
 
-**Tests.** Both are expected failures in `RecoveryKnownIssuesTest`.
+**A DELETE of the pointer, on a store that ignores its condition,** removes the next table's pointer. That table is refused until `repair`, and loses nothing.
+Leaving the pointer in place would avoid the request, but every dropped table would then keep a hint that names no file.
+
+**Tests.** `known-issues/delayed_gc_deletes_restored_plan.py`, and `RepeatedRequestTest.knownIssueDelayedDeleteWithoutConditionSparesNextPointer`.

@@ -11,6 +11,7 @@ import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Intervals;
 import dev.stagewrite.core.table.MountChecker;
+import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
@@ -44,6 +45,9 @@ public final class Committer {
 
   private static final long REFRESH_INTERVAL_MILLIS = 1000;
 
+  /** A new time can cost two requests, which an attempt that is merely slow should not pay. */
+  private static final long STALL_LIMIT_MILLIS = 5000;
+
   private static final long MINIMUM_BACKOFF_MILLIS = 10;
   private static final long MAXIMUM_BACKOFF_MILLIS = 8000;
 
@@ -66,6 +70,9 @@ public final class Committer {
   /** A version whose files are written, and what it was built from. */
   private record Proposed(
       List<RangeRecord> ranges, CommitBase base, VersionBuilder.Candidate candidate) {}
+
+  /** The state with an intent, and the update that has published its version. */
+  private record AppliedIntent(JobStateMachine.Observation state, PointerUpdate update) {}
 
   /** Creates a committer of a job whose producer is deterministic. */
   public Committer(Job job) {
@@ -345,23 +352,15 @@ public final class Committer {
       }
       sent = proposed;
       VersionBuilder.Candidate candidate = proposed.candidate();
-      Optional<JobStateMachine.Observation> intentState =
-          callWithUnknownOutcome(
-              () ->
-                  stateMachine
-                      .writeState(observation, observation.state().toCommitting(candidate.update()))
-                      .filter(
-                          written -> {
-                            timer.endPhase("intent");
-                            return table.applyUpdate(candidate.update());
-                          }));
-      if (intentState.isPresent()) {
+      Optional<AppliedIntent> applied =
+          callWithUnknownOutcome(() -> applyCandidate(observation, candidate, startMillis, timer));
+      if (applied.isPresent()) {
         timer.endPhase("pointer");
         commitPhases = timer.formatFields();
         CommitResult result = auditResult(proposed, candidate.result());
         onVisible.accept(result);
         result.checkDefect();
-        recordResult(intentState.get(), candidate);
+        recordResult(applied.get(), candidate);
         return result;
       }
       // A prepared base is often just outdated.
@@ -369,6 +368,28 @@ public final class Committer {
         waitAfterLostRace(lostRaceCount++, startMillis);
       }
     }
+  }
+
+  /** Stores the intent and sends its update, with a new time if the attempt has been slow. */
+  private Optional<AppliedIntent> applyCandidate(
+      JobStateMachine.Observation openState,
+      VersionBuilder.Candidate candidate,
+      long attemptStartMillis,
+      PhaseTimer timer) {
+    PointerUpdate update = candidate.update();
+    return stateMachine
+        .writeState(openState, openState.state().toCommitting(update))
+        .map(
+            written -> {
+              timer.endPhase("intent");
+              long ageMillis = table.getEnvironment().clock().millis() - attemptStartMillis;
+              return new AppliedIntent(
+                  written,
+                  ageMillis < STALL_LIMIT_MILLIS
+                      ? update
+                      : table.getPointer().renewTimestamp(update));
+            })
+        .filter(intent -> table.applyUpdate(intent.update()));
   }
 
   /** Returns {@code result}, with the defect that a catalog's version has, after recording that. */
@@ -430,10 +451,10 @@ public final class Committer {
     return result;
   }
 
-  private void recordResult(
-      JobStateMachine.Observation intentState, VersionBuilder.Candidate candidate) {
+  private void recordResult(AppliedIntent applied, VersionBuilder.Candidate candidate) {
+    JobStateMachine.Observation intentState = applied.state();
     try {
-      change.recordUpdate(candidate.update());
+      change.recordUpdate(applied.update());
       stateMachine.writeState(
           intentState, intentState.state().toCommitted(candidate.result(), candidate.tableUuid()));
     } catch (StagewriteException e) {

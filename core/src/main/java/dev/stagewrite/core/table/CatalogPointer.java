@@ -260,6 +260,11 @@ public final class CatalogPointer implements VersionPointer {
   }
 
   @Override
+  public PointerUpdate renewTimestamp(PointerUpdate update) {
+    return CatalogRequests.renewTimestamp(update, environment.clock().millis());
+  }
+
+  @Override
   public boolean applyUpdate(PointerUpdate update) {
     PointerUpdate.CatalogCommit commit = requireNonNull(update.catalogCommit());
     long remainingMillis = commit.deadlineMillis() - environment.clock().millis();
@@ -294,7 +299,7 @@ public final class CatalogPointer implements VersionPointer {
 
   @Override
   public void resolveUpdate(PointerUpdate update) {
-    if (applyUpdate(CatalogRequests.renewTimestamp(update, environment.clock().millis()))) {
+    if (applyUpdate(renewTimestamp(update))) {
       return;
     }
     TableHead head = loadHead();

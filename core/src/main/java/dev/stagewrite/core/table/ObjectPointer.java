@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The object {@code metadata/version-hint.text} as the version pointer (rules 4 to 6). */
 record ObjectPointer(Table table) implements VersionPointer {
-  /** A younger intent is repeated unchanged, which saves a metadata file. */
+  /** A younger intent keeps its time. */
   private static final long INTENT_AGE_LIMIT_MILLIS = 1000;
 
   @Override
@@ -74,8 +74,7 @@ record ObjectPointer(Table table) implements VersionPointer {
   public void resolveUpdate(PointerUpdate update) {
     Optional<String> damage = findDamage(update);
     if (damage.isEmpty()) {
-      // Rule 27 ignores a first update that follows a drop only if its metadata is gone.
-      applyUpdate(update.baseEtag() == null ? update : renewTimestamp(update));
+      applyUpdate(renewTimestamp(update));
       return;
     }
     TableHead head = table.findHead().orElse(null);
@@ -98,11 +97,13 @@ record ObjectPointer(Table table) implements VersionPointer {
     }
   }
 
-  /**
-   * Returns an update that publishes the snapshot of {@code update} with the present time. Both
-   * have one base, so at most one applies, and one pointer number, so rule 11 retains both files.
-   */
-  private PointerUpdate renewTimestamp(PointerUpdate update) {
+  /** Both updates have one base, and one pointer number, so rule 11 retains both files. */
+  @Override
+  public PointerUpdate renewTimestamp(PointerUpdate update) {
+    // Rule 27 ignores a first update that follows a drop only if its metadata is gone.
+    if (update.baseEtag() == null) {
+      return update;
+    }
     TableLayout layout = table.getLayout();
     Location location = layout.getMetadataFile(update.pointerValue());
     byte[] content = table.getStore().getObject(location).map(StoredObject::content).orElse(null);

@@ -25,6 +25,12 @@ public interface VersionPointer {
   PreparedUpdate prepareCommit(
       @Nullable TableHead base, MetadataEditor editor, long openedAtMillis);
 
+  /**
+   * Returns an update that publishes the snapshot of {@code update} with about the present time, if
+   * it can. At most one of the two applies.
+   */
+  PointerUpdate renewTimestamp(PointerUpdate update);
+
   /** Sends an update. False is no evidence: this request or a copy of it may have been applied. */
   boolean applyUpdate(PointerUpdate update);
 

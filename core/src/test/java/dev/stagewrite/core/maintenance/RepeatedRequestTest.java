@@ -4,6 +4,8 @@ import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
@@ -64,6 +66,30 @@ class RepeatedRequestTest {
       }
     }
     assertThat(fixture.readRows()).isEmpty();
+  }
+
+  /** A store that ignores the condition of a delete applies it to any pointer. */
+  @Test
+  void knownIssueDelayedDeleteWithoutConditionSparesNextPointer() {
+    fixture.commitJob("first", APPEND, "a");
+    List<Location> deletedPointers = new ArrayList<>();
+    Table recording =
+        fixture.openHandle(
+            (operation, location, request) -> {
+              if (operation == Operation.DELETE && location.getName().equals("version-hint.text")) {
+                deletedPointers.add(location);
+              }
+              return request.get();
+            });
+    new TableDropper(recording).dropTable(false);
+    fixture.commitJob("second", APPEND, "b");
+
+    fixture.store.deleteObjects(deletedPointers);
+
+    assertThatThrownBy(() -> assertThatCode(fixture.table::loadHead).doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class);
+    new TableRepairer(fixture.table).restorePointer(false);
+    assertThat(fixture.readRows()).containsExactly("b");
   }
 
   @Test

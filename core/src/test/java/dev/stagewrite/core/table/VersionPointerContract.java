@@ -17,11 +17,14 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
+import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -137,6 +140,31 @@ abstract class VersionPointerContract {
     new GarbageCollector(fixture.table).collectTable(false);
     assertThat(fixture.store.getObjects()).doesNotContainKeys(loser, abandoned);
     new Committer(open).commitJob();
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  @Test
+  void commitThatStallsAtItsIntentIsDatedAfterIt() {
+    TestTable fixture = createFixture();
+    fixture.commitJob("base", APPEND, "a");
+    Job job = fixture.stageJob("job", APPEND, "b");
+    AtomicLong stallEndMillis = new AtomicLong();
+    fixture.fault =
+        (operation, location, request) -> {
+          if (operation == Operation.PUT
+              && location.equals(fixture.table.getLayout().getJobState("job"))) {
+            fixture.fault = TestTable.NO_FAULT;
+            fixture.advanceClock(Duration.ofSeconds(6));
+            stallEndMillis.set(fixture.table.getEnvironment().clock().millis());
+          }
+          return request.get();
+        };
+
+    new Committer(job).commitJob();
+
+    new GarbageCollector(fixture.table).collectTable(false);
+    assertThat(fixture.table.loadHead().metadata().currentSnapshot().timestampMillis())
+        .isGreaterThanOrEqualTo(stallEndMillis.get());
     assertThat(fixture.readRows()).containsExactly("a", "b");
   }
 }
