@@ -94,13 +94,22 @@ final class LifecycleLedger implements AutoCloseable {
     List<String> columns = replayStatements().getColumns();
     if (columns.contains("fee:long") || columns.contains("tax:int")) {
       runStatement(columns.contains("tax:int") ? Kind.DROP_TAX : Kind.DROP_FEE);
-    } else if (columns.contains("fee:int")) {
-      runStatement(random.nextBoolean() ? Kind.WIDEN_FEE : Kind.RENAME_FEE);
-    } else {
-      runStatement(Kind.ADD_FEE);
-      runStatement(Kind.UPDATE_FEE);
-      changeColumns();
+      return;
     }
+    if (!columns.contains("fee:int")) {
+      runStatement(Kind.ADD_FEE);
+    }
+    // A multiple of 11 selects rows in every range.
+    runStatement(
+        new LedgerStatement(++jobCount, Kind.UPDATE_FEE, 11 * random.nextInt(1, 900), FEED));
+    runStatement(random.nextBoolean() ? Kind.WIDEN_FEE : Kind.RENAME_FEE);
+  }
+
+  /** Drops a column that has values, after adding one if necessary. */
+  void dropColumn() {
+    do {
+      changeColumns();
+    } while (replayStatements().getColumns().size() > new LedgerModel().getColumns().size());
   }
 
   void changeLayout() {
@@ -171,9 +180,9 @@ final class LifecycleLedger implements AutoCloseable {
               changeRows();
             });
     try (InProcessCluster stalled = startCluster(createStall(() -> stall.complete(null)))) {
-      // The overtaken runner may fail, but must change nothing.
-      StagewriteException unused =
-          catchThrowableOfType(StagewriteException.class, () -> runScript(stalled, script));
+      runScript(stalled, script);
+    } catch (StagewriteException e) {
+      assertThat(stall).as("Only an overtaken runner may fail, but: %s", e).isDone();
     }
     stall.complete(null);
     successor.join();
@@ -283,7 +292,10 @@ final class LifecycleLedger implements AutoCloseable {
   }
 
   private void runStatement(Kind kind) {
-    LedgerStatement statement = createStatement(kind);
+    runStatement(createStatement(kind));
+  }
+
+  private void runStatement(LedgerStatement statement) {
     SqlRequest script = createScript("", name, List.of(statement));
     runScript(cluster, script);
     scripts.put(statement, script);

@@ -41,7 +41,7 @@ class LifecyclePromisesTest {
             createEnvironment(), directory, LEDGER_NAME, new SplittableRandom(seed))) {
       Runnable undoneAlteration =
           () -> {
-            ledger.changeColumns();
+            ledger.dropColumn();
             ledger.commitAfterRival(ledger::rollBack);
           };
       runRounds(
