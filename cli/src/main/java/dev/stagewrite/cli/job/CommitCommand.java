@@ -76,6 +76,7 @@ final class CommitCommand implements Runnable {
               return waitPolicy.retryOn(ErrorCode.FRAGMENTS_MISSING, () -> commitJob(committer));
             },
             outcome -> outcome);
+    result.checkDefect();
     return new Report(result, isAlreadyCommitted);
   }
 

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.statement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -127,6 +128,36 @@ class CatalogCreationTest {
     assertThat(runScript("night", sql).job().result().rowCount()).isEqualTo(1);
     assertThat(selectRows()).isEqualTo("[[1], [2]]");
     assertThatThrownBy(() -> runScript("night", sql)).hasMessageContaining("whether a rollback");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "-2, true"})
+  void checkThatArrivesDuringACommitDecidesTheOutcome(int id, boolean isViolated) {
+    runScript("create", "CREATE TABLE lake.billing.t AS SELECT 1 AS id");
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() != null && request.body().toString().contains("SetSnapshotRef")) {
+            catalog.fault = TestCatalog.NO_FAULT;
+            catalog
+                .backend
+                .loadTable(TableIdentifier.of("billing", "t"))
+                .updateProperties()
+                .set("stagewrite.check.positive", "FROM job_result WHERE id < 0")
+                .commit();
+          }
+          return handler.get();
+        };
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Throwable failure =
+          catchThrowable(() -> runScript("add", "INSERT INTO lake.billing.t VALUES (" + id + ")"));
+      if (isViolated) {
+        assertThat(failure).hasMessageContainingAll("was published", "has not passed the check");
+      } else {
+        assertThat(failure).isNull();
+      }
+    }
+    assertThat(selectRows()).isEqualTo(isViolated ? "[[-2], [1]]" : "[[1], [2]]");
   }
 
   /** Adds two versions with the same rows, as another engine would, and retains only the last. */

@@ -3,6 +3,7 @@ package dev.stagewrite.core.commit;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
+import dev.stagewrite.core.table.SnapshotChecker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import java.util.List;
@@ -29,25 +30,30 @@ record CommitAuditor(
    * @param runChecks runs checks on the version
    */
   Optional<String> findDefect(Runnable checkFiles, Consumer<List<String>> runChecks) {
-    boolean lacksFile = hasFailure(checkFiles, List.of(ErrorCode.OBJECT_CHANGED));
+    Table table = job.getTable();
+    TableMetadata expected =
+        Table.parseMetadata(
+            table.getLocation(), candidate.editor().encodeMetadata(table.getLocation()));
+    Snapshot snapshot = expected.currentSnapshot();
+    // That check reads the staged manifests, which a cleanup may have deleted by now.
+    Optional<String> damage =
+        hasFailure(checkFiles, List.of(ErrorCode.OBJECT_CHANGED))
+            ? new SnapshotChecker(table).findAddedDamage(snapshot)
+            : Optional.empty();
     // Read afterwards, because an expiry of the version deletes its files too.
-    TableHead head = job.getTable().loadHead();
-    return head.findSnapshotOfJob(job.getId())
-        .flatMap(
-            snapshot ->
-                lacksFile
-                    ? Optional.of(
-                        "another program has deleted one of its files, which stagewrite verify names")
-                    : findReassignedId(head.metadata(), snapshot)
-                        .or(() -> findFailedCheck(head, snapshot, runChecks)));
+    TableHead head = table.loadHead();
+    Snapshot published = head.metadata().snapshot(snapshot.snapshotId());
+    return published == null
+        ? Optional.empty()
+        : damage
+            .map(description -> "another program has deleted one of its files: " + description)
+            .or(() -> findReassignedId(expected, head.metadata(), published))
+            .or(() -> findFailedCheck(head, published, runChecks));
   }
 
   /** The request asserts the ids that were current in {@code base}, and only those. */
-  private Optional<String> findReassignedId(TableMetadata actual, Snapshot snapshot) {
-    TableMetadata expected =
-        Table.parseMetadata(
-            job.getTable().getLocation(),
-            candidate.editor().encodeMetadata(job.getTable().getLocation()));
+  private Optional<String> findReassignedId(
+      TableMetadata expected, TableMetadata actual, Snapshot snapshot) {
     int specId = expected.defaultSpecId();
     PartitionSpec spec = actual.specsById().get(specId);
     if (specId != base.metadata().defaultSpecId()

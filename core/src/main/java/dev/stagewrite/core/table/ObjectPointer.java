@@ -139,7 +139,6 @@ record ObjectPointer(Table table) implements VersionPointer {
       }
       return Optional.of(String.valueOf(e.getMessage()));
     }
-    return new SnapshotChecker(table)
-        .findDamage(snapshot, manifest -> manifest.snapshotId() == snapshot.snapshotId());
+    return new SnapshotChecker(table).findAddedDamage(snapshot);
   }
 }

@@ -35,6 +35,11 @@ public final class SnapshotChecker {
     return findDamage(snapshot, manifest -> true);
   }
 
+  /** As {@link #findDamage(Snapshot)}, for the manifests that {@code snapshot} has added. */
+  public Optional<String> findAddedDamage(Snapshot snapshot) {
+    return findDamage(snapshot, manifest -> manifest.snapshotId() == snapshot.snapshotId());
+  }
+
   /** As {@link #findDamage(Snapshot)}, for the manifests that {@code filter} accepts. */
   Optional<String> findDamage(Snapshot snapshot, Predicate<ManifestDescriptor> filter) {
     try {

@@ -11,6 +11,7 @@ import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.WriteMode;
+import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.core.testing.TestTable;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,23 @@ class CatalogAuditTest extends CatalogTestBase {
         };
 
     assertDefect(new Committer(job), "has deleted one of its files");
+  }
+
+  /** That cleanup deletes the staged manifests, of which the snapshot has copies. */
+  @Test
+  void cleanupAfterSuccessorCompletesCommitIsNoDefect() {
+    Job job = fixture.stageJob("job", APPEND, "b");
+    catalog.fault =
+        (request, handler) -> {
+          RESTResponse response = handler.get();
+          if (request.body() != null) {
+            catalog.fault = TestCatalog.NO_FAULT;
+            new GarbageCollector(fixture.table).collectJob("job", false);
+          }
+          return response;
+        };
+
+    assertThat(new Committer(job).commitJob().defect()).isNull();
   }
 
   /** The rival swaps the ids of two unused specs, so the highest id and all fields remain. */
