@@ -285,6 +285,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [launcher-uses-partial-library](launcher-uses-partial-library.md) | A command started with a library that another was deleting |
 | [leader-search-overloads-group](leader-search-overloads-group.md) | The search for a leader kept its group down |
 | [least-of-intervals](least-of-intervals.md) | least() billed 30 hours as 48 |
+| [list-function-alters-stored-value](list-function-alters-stored-value.md) | A list or struct function let a stored value be rounded |
 | [local-correlated-limit-takes-any-row](local-correlated-limit-takes-any-row.md) | A local correlated LIMIT took any row of an input |
 | [local-order-under-in-subquery](local-order-under-in-subquery.md) | A local query lost a sort below IN (subquery) |
 | [local-query-ignores-union-order](local-query-ignores-union-order.md) | A local query read the branches of UNION ALL in another order |

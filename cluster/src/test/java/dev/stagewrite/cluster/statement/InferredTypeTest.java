@@ -112,4 +112,48 @@ class InferredTypeTest extends AssignmentTestBase {
 
     assertThat(run(sql + "SELECT typeof(remind_on) FROM ns.t")).isEqualTo("[[DATE]]");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[item.v FOR item IN items][1]",
+        "[item.v FOR item IN items IF item.n >= id][1]",
+        "list_transform(items, lambda item, index: {'a': index + id, 'b': item.v})[1].b",
+        "[[other.v FOR other IN items] FOR item IN items][1][1]",
+        "[s.v FOR n IN [1]][1]",
+        "list_filter(items, lambda item: item.n > 0)[1].v",
+        "items[1:1][1].v",
+        "list_last(items).v",
+        "list_reverse(items || items)[len(items)].v",
+        "flatten([items])[1].v",
+        "struct_insert(s, w := 1).v",
+        "struct_update({'w': 1}, w := s.v).w",
+        "struct_concat({'w': 1}, s).v",
+        "map_values(MAP {'k': s.v})[1]",
+        "try(s.v)"
+      })
+  void valueStaysStoredThroughNestedFunction(String value) throws IOException {
+    String row = "{\"id\": %1$d, \"items\": [{\"v\": %2$s, \"n\": 5}], \"s\": {\"v\": %2$s}}\n";
+    writeFeed("jsonl", row.formatted(1, "10.5") + row.formatted(2, "10.25"));
+    String sql = "INSERT INTO ns.t (%s) SELECT %s FROM feed; SELECT code FROM ns.t ORDER BY code";
+    run("CREATE TABLE ns.t (code VARCHAR, amount DECIMAL(9, 1))");
+
+    assertThatThrownBy(() -> run(sql.formatted("amount", value)))
+        .hasMessageContaining("'amount' has the value 10.25,");
+    assertThat(run(sql.formatted("code", value))).isEqualTo("[[10.25], [10.5]]");
+  }
+
+  @Test
+  void lambdaComputesValueFromNumbers() throws IOException {
+    writeFeed("jsonl", "{\"items\": [{\"v\": 9.5}, {\"v\": 10.25}]}\n");
+    run("CREATE TABLE ns.t (amounts DECIMAL(9, 1)[], codes VARCHAR[])");
+
+    assertThat(
+            run(
+                "INSERT INTO ns.t (amounts) SELECT [x.v * 1 FOR x IN items] FROM feed; SELECT amounts::VARCHAR FROM ns.t"))
+        .isEqualTo("[[[9.5, 10.3]]]");
+    assertThatThrownBy(
+            () -> run("INSERT INTO ns.t (codes) SELECT list_sort([x.v FOR x IN items]) FROM feed"))
+        .hasMessageContaining("also uses its inferred type");
+  }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.planner.assignment;
 
 import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.BoundOperator;
@@ -23,6 +24,12 @@ final class OriginTracer {
   /** These return a value of their first operand. */
   private static final String SELECTING_FUNCTIONS =
       "first|last|any_value|arbitrary|arg_?(min|max)(_null.*)?|(min|max)_by|(first|last|nth)_value|lag|lead";
+
+  /** These select by an order or an equality of their operand's values. */
+  private static final String COMPARING_AGGREGATES = "min|max|mode";
+
+  private static final String MAPPING_FUNCTIONS = "((list|array)_)?(transform|apply)";
+  private static final String FILTERING_FUNCTIONS = "((list|array)_)?filter";
 
   private static final String EQUALITY_FUNCTIONS = "=|==|!=|<>|(?i)IS.(NOT.)?DISTINCT.FROM";
 
@@ -256,6 +263,11 @@ final class OriginTracer {
       addOperands(aggregate.orderKeys(), row);
       traceExpressions(aggregate.filters(), row);
     }
+    if (node.isCall(MAPPING_FUNCTIONS + "|" + FILTERING_FUNCTIONS)
+        && node.getOperand(1).isConstruct("LAMBDA")
+        && !node.getOperand(0).type().children().isEmpty()) {
+      return traceLambdaCall(node, row);
+    }
     // The references in the body of a lambda are its parameters.
     List<BoundExpression> operands =
         node.isConstruct("LAMBDA")
@@ -264,7 +276,122 @@ final class OriginTracer {
     return traceCall(node, traceExpressions(operands, row));
   }
 
+  /** The body reads its parameters in reverse order, and then the operands after the lambda. */
+  private Set<Origin> traceLambdaCall(BoundExpression call, List<Set<Origin>> row) {
+    Set<Origin> list = traceExpression(call.getOperand(0), row);
+    BoundExpression body = call.getOperand(1).getOperand(0);
+    List<Set<Origin>> frame =
+        new ArrayList<>(List.of(extractElement(list, call.getOperand(0).type())));
+    frame.addAll(traceExpressions(call.operands().subList(2, call.operands().size()), row));
+    if (findLastReference(body) >= frame.size()) {
+      frame.add(0, Set.of(Origin.of(Origin.Kind.COMPUTED, /* isText= */ false)));
+    }
+    Set<Origin> values = traceExpression(body, frame);
+    if (call.isCall(MAPPING_FUNCTIONS)) {
+      return nestInField(values, Origin.ELEMENT);
+    }
+    operandOrigins.addAll(values);
+    return nestInField(extractElement(list, call.type()), Origin.ELEMENT);
+  }
+
+  /** Returns the largest index that {@code node} reads outside the bodies of its lambdas. */
+  private static int findLastReference(BoundExpression node) {
+    if (node.form() instanceof BoundExpression.Reference reference) {
+      return reference.index();
+    }
+    return node.operands().stream()
+        .skip(node.isConstruct("LAMBDA") ? 1 : 0)
+        .mapToInt(OriginTracer::findLastReference)
+        .max()
+        .orElse(-1);
+  }
+
+  /** Returns empty unless {@code call} passes on parts of its first operand, which is nested. */
+  private Optional<Set<Origin>> traceNestedCall(BoundExpression call, List<Set<Origin>> operands) {
+    BoundType type = call.getOperand(0).type();
+    if (call.isCall("struct_(insert|update|concat)") && call.type().hasId("STRUCT")) {
+      return Optional.of(traceStructCall(call, operands));
+    }
+    if (!type.hasId("LIST", "ARRAY", "MAP")) {
+      return Optional.empty();
+    }
+    if (call.isCall("\\|\\||(list|array)_(con)?cat")) {
+      return Optional.of(
+          nestInField(
+              compareValues(operands.stream().map(list -> extractElement(list, type)).toList()),
+              Origin.ELEMENT));
+    }
+    boolean isSelection =
+        call.isCall("((list|array)_)?aggr(egate)?")
+            && call.getOperand(1)
+                .getConstantText()
+                .matches(SELECTING_FUNCTIONS + "|" + COMPARING_AGGREGATES);
+    boolean isSorted = call.isCall("(list|array)_((reverse_)?sort|distinct|intersect)");
+    if (!isSelection
+        && !isSorted
+        && !call.isCall(
+            "(list|array)_(slice|select|where|resize)|flatten|map_(values|extract)|element_at|len|(array_)?length")) {
+      return Optional.empty();
+    }
+    Set<Origin> elements = extractElement(operands.get(0), type);
+    operands.stream().skip(1).forEach(operandOrigins::addAll);
+    if (isSorted
+        || (isSelection && call.getOperand(1).getConstantText().matches(COMPARING_AGGREGATES))) {
+      operandOrigins.addAll(elements);
+    }
+    if (isSelection || call.isCall("flatten")) {
+      return Optional.of(elements);
+    }
+    return Optional.of(
+        call.type().children().isEmpty()
+            ? describeComputed(call)
+            : nestInField(elements, Origin.ELEMENT));
+  }
+
+  /** Each field comes from the last operand that has it, or that is named like it. */
+  private Set<Origin> traceStructCall(BoundExpression call, List<Set<Origin>> operands) {
+    Set<Origin> origins = new HashSet<>();
+    for (BoundType.Field field : call.type().children()) {
+      for (int index = operands.size() - 1; index >= 0; index--) {
+        BoundExpression operand = call.getOperand(index);
+        boolean isStruct = index == 0 || call.isCall("struct_concat");
+        if (isStruct
+            ? TupleFields.hasPosition(operand.type(), List.of(SqlTypes.foldName(field.name())))
+            : SqlTypes.isSameName(operand.alias(), field.name())) {
+          Set<Origin> values = operands.get(index);
+          origins.addAll(
+              nestInField(
+                  isStruct ? extractField(values, field.name(), field.type()) : values,
+                  field.name()));
+          break;
+        }
+      }
+    }
+    return origins;
+  }
+
+  /** Returns the origins of the elements of a list, or of the values of a map. */
+  private Set<Origin> extractElement(Set<Origin> origins, BoundType collection) {
+    BoundType element = collection.children().get(0).type();
+    return extractField(
+        origins,
+        Origin.ELEMENT,
+        collection.hasId("MAP") ? element.children().get(1).type() : element);
+  }
+
+  private static Set<Origin> nestInField(Set<Origin> origins, String name) {
+    return origins.stream().map(origin -> origin.nestInField(name)).collect(Collectors.toSet());
+  }
+
   private Set<Origin> traceCall(BoundExpression node, List<Set<Origin>> operands) {
+    if (node.isConstruct("OPERATOR_TRY")) {
+      return operands.get(0);
+    }
+    Optional<Set<Origin>> parts =
+        operands.isEmpty() ? Optional.empty() : traceNestedCall(node, operands);
+    if (parts.isPresent()) {
+      return parts.get();
+    }
     if (node.isCast()
         && node.type().alias().equals("JSON")
         && !node.getOperand(0).type().children().isEmpty()) {
@@ -292,8 +419,10 @@ final class OriginTracer {
     if (node.isConstruct("CASE_EXPR") || node.isConstruct("OPERATOR_COALESCE")) {
       return traceChoice(node, operands);
     }
-    if (node.isCall(SELECTING_FUNCTIONS + "|min|max") && !operands.isEmpty()) {
-      operands.stream().skip(node.isCall("min|max") ? 0 : 1).forEach(operandOrigins::addAll);
+    if (node.isCall(SELECTING_FUNCTIONS + "|" + COMPARING_AGGREGATES) && !operands.isEmpty()) {
+      operands.stream()
+          .skip(node.isCall(COMPARING_AGGREGATES) ? 0 : 1)
+          .forEach(operandOrigins::addAll);
       return operands.get(0);
     }
     if (node.isConstruct("BOUND_UNNEST")
@@ -309,11 +438,11 @@ final class OriginTracer {
         return extractField(operands.get(0), name.get(), node.type());
       }
     }
-    if (node.isCall("struct_pack|row|list_value|unpivot_list|list|array_agg")) {
+    if (node.isCall("struct_pack|row|list_value|array_value|unpivot_list|list|array_agg")) {
       Set<Origin> origins = new HashSet<>();
       for (int index = 0; index < operands.size(); index++) {
         String name = TupleFields.getChildName(node.type(), index);
-        operands.get(index).forEach(origin -> origins.add(origin.nestInField(name)));
+        origins.addAll(nestInField(operands.get(index), name));
       }
       return origins;
     }
