@@ -1,5 +1,6 @@
 package dev.stagewrite.core.maintenance;
 
+import dev.stagewrite.core.job.PointerHistory;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.PointerRecord;
 import dev.stagewrite.core.table.Table;
@@ -35,13 +36,17 @@ record PointerRecordCopier(Table source, Table target, long offset, long firstNu
       long offset = droppedNumber - (sourceNumber < head.getNumber() ? sourceNumber : 0);
       return Optional.of(new PointerRecordCopier(source, target, offset, droppedNumber + 1));
     }
+    // Release 0.4.0 could leave records ahead of a copy's pointer.
+    long lastNumber =
+        new PointerEvidence(target, new PointerHistory(target))
+            .listRecordNumbers().stream().reduce(previous.getNumber(), Math::max);
     return findSourceNumber(source, head, previous)
         .map(
             number ->
                 new PointerRecordCopier(
                     source,
                     target,
-                    previous.getNumber() - number,
+                    lastNumber - number,
                     Math.min(droppedNumber, previous.getNumber()) + 1));
   }
 

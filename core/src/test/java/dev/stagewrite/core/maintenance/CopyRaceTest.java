@@ -18,6 +18,7 @@ import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.HashMap;
@@ -138,6 +139,29 @@ class CopyRaceTest {
           .map(snapshot -> CommitResult.of(snapshot).jobId())
           .allSatisfy(jobId -> assertThat(Job.load(openBackup(), jobId).getId()).isEqualTo(jobId));
     }
+  }
+
+  /** Release 0.4.0 left such a record in the backup of a restored table. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void numbersItsUpdateAboveRecordsThatAreAheadOfTheTarget(int commitCount) {
+    fixture.commitJob("first", APPEND, "a");
+    TableCopier.copyTable(fixture.table, openBackup());
+    openBackup()
+        .createPointerRecord(
+            TableHead.formatPointerValue(
+                3, TableHead.parseUpdateId(openBackup().loadHead().pointerValue())));
+
+    for (int index = 0; index < commitCount; index++) {
+      fixture.commitJob("later-" + index, APPEND, "b");
+    }
+    TableCopier.copyTable(fixture.table, openBackup());
+    fixture.commitJob("last", APPEND, "c");
+    TableCopier.copyTable(fixture.table, openBackup());
+
+    assertThat(new TableRepairer(openBackup()).restorePointer(false).version())
+        .isEqualTo(commitCount + 2);
+    assertThat(commitInBackup("own")).isTrue();
   }
 
   /** Returns false if the id has already ended there. */
