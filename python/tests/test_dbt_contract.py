@@ -508,3 +508,61 @@ def test_refuses_unquoted_name_with_capitals(project):
 
     assert "quoting is false for the identifier m_Upper" in output
     assert project.read_rows("m_lower") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("materialized", "key_option"), [("ephemeral", ", job_key='day'"), ("view", "")]
+)
+def test_full_refresh_through_another_model_is_no_single_job(
+    project, materialized, key_option
+):
+    project.write_model(
+        "m_staged",
+        f"{{{{ config(materialized='{materialized}') }}}} FROM range(1, 3) AS r(day)"
+        " {% if not flags.FULL_REFRESH %} WHERE day = {{ var('day') }} {% endif %}",
+    )
+    project.write_model(
+        "m_passed",
+        "{{ config(materialized='ephemeral') }} FROM {{ ref('m_staged') }} AS s",
+    )
+    write_incremental(
+        project,
+        "m_days",
+        f"job_id=var('day'){key_option}",
+        "FROM {{ ref('m_passed') }} AS p",
+    )
+    project.run_dbt("run --select m_* --full-refresh", "1")
+
+    assert "job_key" in project.run_dbt("run --select m_*", "2", expected_status=1)
+    assert project.read_rows("m_days") == [(1,), (2,)]
+
+
+def test_published_job_id_skips_its_pre_hook(project):
+    hook = "{% if is_incremental() %} DELETE FROM {{ this }} WHERE day = '{{ var('day') }}' {% endif %}"
+    write_incremental(
+        project,
+        "days",
+        f"job_id=var('day'), pre_hook={json.dumps(hook)}",
+        "SELECT '{{ var('day') }}' AS day",
+    )
+    project.run_dbt("run --select days", "1")
+    project.run_sql(f"INSERT INTO {project.schema}.days VALUES ('2')")
+
+    for day in ("2", "2", "1"):
+        project.run_dbt("run --select days", day)
+
+    assert project.read_rows("days") == [("1",), ("2",)]
+
+
+def test_aborted_job_id_takes_other_sql(cluster, project):
+    project.write_model("days", JOB_MODEL)
+    command = "run --select days"
+    project.run_dbt(command, "1")
+    with hold_job(cluster, project, "days", command, "2") as (process, _):
+        process.send_signal(signal.SIGINT)
+        process.communicate(timeout=60)
+    project.write_model("days", JOB_MODEL + " WHERE true")
+
+    project.run_dbt(command, "2")
+
+    assert project.read_rows("days") == [("1",), ("2",)]

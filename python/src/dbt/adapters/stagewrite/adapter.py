@@ -2,8 +2,9 @@
 
 import copy
 import hashlib
+import itertools
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -39,6 +40,18 @@ _CATALOG_COLUMNS = [
 
 def _format_script_id(job_id: str, scope: str) -> str:
     return f"{job_id}-{hashlib.sha256(scope.encode()).hexdigest()[:16]}"
+
+
+def _generate_script_ids(job_id: str, scope: str) -> Iterator[str]:
+    """Each id replaces the one before it, once that is discarded."""
+    for count in itertools.count():
+        yield _format_script_id(job_id, scope + " again" * count)
+
+
+def _is_discarded(job: JobProgress) -> bool:
+    return job.phase == "ROLLED_BACK" or (
+        job.failure is not None and job.failure.code == "JOB_ABORTED"
+    )
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -244,6 +257,23 @@ class StagewriteAdapter(SQLAdapter):
             context["flags"] = original_flags
 
     @available
+    def has_ancestor_with_full_refresh(
+        self, nodes: Mapping[str, Any], node_id: str
+    ) -> bool:
+        """Return whether a model on which `node_id` depends tests for a full refresh."""
+        ancestor_ids: set[str] = set()
+        pending_ids = [node_id]
+        while pending_ids:
+            parent_ids = nodes[pending_ids.pop()]["depends_on"].get("nodes", [])
+            new_ids = (set(parent_ids) & nodes.keys()) - ancestor_ids
+            ancestor_ids |= new_ids
+            pending_ids += new_ids
+        return any(
+            re.search(r"\.FULL_REFRESH|should_full_refresh", nodes[key]["raw_code"])
+            for key in ancestor_ids
+        )
+
+    @available
     def parse_build_id(self, definition: str) -> str:
         """Return the build id in the output of SHOW CREATE TABLE, or an empty string."""
         return "".join(re.findall("'dbt[.]build-id' = '([^']*)'", definition))
@@ -265,19 +295,28 @@ class StagewriteAdapter(SQLAdapter):
 
         # The id refuses any other text, so invalid SQL must fail before it is recorded.
         location = self._explain_statement(sql)["table"]
-        scope = table + build_id
+        script_ids = _generate_script_ids(job_id, table + build_id)
         state = None
         while state is None:
             state = self._run_once(
                 sql,
                 location,
-                _format_script_id(job_id, scope),
+                next(script_ids),
                 lambda _: check_build("Nothing was appended; repeat the model"),
             )
-            scope += " again"
         response = create_response(state)
         check_build(f"If its rows ({response}) follow that build, roll them back")
         return response
+
+    @available
+    def is_appended(self, job_id: str, table: str, build_id: str) -> bool:
+        """Return whether `append_once` has published `job_id`."""
+        location = self._explain_statement(f"TRUNCATE {table}")["table"]
+        jobs = (
+            self._get_script_job(location, script_id)
+            for script_id in _generate_script_ids(job_id, table + build_id)
+        )
+        return next(itertools.filterfalse(_is_discarded, jobs)).phase == "COMMITTED"
 
     @available
     def try_append_once(
@@ -317,10 +356,7 @@ class StagewriteAdapter(SQLAdapter):
     ) -> StatementResult | None:
         """Return None if the job of an earlier run of `sql` was undone or aborted."""
         # Such a script id would refuse corrected SQL, and another user.
-        job = self._get_script_job(table_location, script_id)
-        if job.phase == "ROLLED_BACK" or (
-            job.failure is not None and job.failure.code == "JOB_ABORTED"
-        ):
+        if _is_discarded(self._get_script_job(table_location, script_id)):
             return None
         try:
             state: StatementResult = self.connections.run_script(

@@ -16,8 +16,22 @@
     AS {{ query }}
   {% endset %}
   {% do stagewrite_create_table(relation, query, script) %}
-  {% set is_single_job_build = flags.EMPTY or (not config.get("full_refresh") and adapter.render_without_full_refresh(context, model.raw_code) == build_sql) %}
+  {% set is_single_job_build = flags.EMPTY or (not config.get("full_refresh") and not stagewrite_may_read_more() and adapter.render_without_full_refresh(context, model.raw_code) == build_sql) %}
   {% do stagewrite_mark_build(relation, invocation_id, is_single_job_build) %}
+{% endmacro %}
+
+{# Returns whether --full-refresh may have changed the model's inputs. With a job_key, that assumption refuses nothing. #}
+{% macro stagewrite_may_read_more() %}
+  {{ return(flags.FULL_REFRESH and (config.get("job_key") or adapter.has_ancestor_with_full_refresh(graph.nodes, model.unique_id))) }}
+{% endmacro %}
+
+{% macro stagewrite_is_build_job(definition, job_id) %}
+  {{ return(modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) is not none) }}
+{% endmacro %}
+
+{% macro stagewrite_is_published(relation, job_id) %}
+  {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
+  {{ return(stagewrite_is_build_job(definition, job_id) or adapter.is_appended(job_id, relation | string, adapter.parse_build_id(definition))) }}
 {% endmacro %}
 
 {# A rollback to a version of release 0.4.0 keeps table properties. This publishes one version after each build, and returns false if a rollback has undone it. #}
@@ -43,7 +57,7 @@
     {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'stagewrite.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}
     {% do stagewrite_mark_build(relation, build_id, false) %}
   {% endif %}
-  {% if modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) %}
+  {% if stagewrite_is_build_job(definition, job_id) %}
     {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
   {% else %}
     {% set columns = stagewrite_match_columns(relation, sql) %}

@@ -1,10 +1,12 @@
 {# Each materialization publishes its rows by one statement, so readers never see a partial table. #}
-{% macro stagewrite_prepare_relation(type) %}
+{% macro stagewrite_prepare_relation(type, should_run_hooks=true) %}
   {% do apply_grants(this, config.get("grants"), should_revoke=false) %}
   {% do stagewrite_refuse_unquoted_capitals() %}
   {% if stagewrite_has_contract() %}{% do stagewrite_refuse_constraints() %}{% endif %}
-  {{ run_hooks(pre_hooks, inside_transaction=false) }}
-  {{ run_hooks(pre_hooks, inside_transaction=true) }}
+  {% if should_run_hooks %}
+    {{ run_hooks(pre_hooks, inside_transaction=false) }}
+    {{ run_hooks(pre_hooks, inside_transaction=true) }}
+  {% endif %}
   {% if config.get("sql_header") %}{% do run_query(config.get("sql_header")) %}{% endif %}
   {% if stagewrite_has_contract() %}{% do get_assert_columns_equivalent(sql) %}{% endif %}
   {{ return(this.incorporate(type=type)) }}
