@@ -20,7 +20,8 @@ The copy's name is the object's, followed by the adopter's address. So it is ser
 A reader asks for the adoption only after that request has missed. It verifies the record's checksums as for any copy, and goes to the next adopter after a mismatch.
 
 - **A failing store must not bring the flood back.** An adopter whose read is unanswered repeats it, and its readers wait. They cannot tell that from an adopter with a broken link,
-  so they also ask the next one after 10 s and the transfer's time at 10 MB/s, and each further one after twice as long. An outage of five minutes involves five adopters.
+  so they also ask the next one after 10 s and the transfer's time at 10 MB/s, and each further one after twice as long. That took 84 s when three of six workers were cut off from the store,
+  so an adopter that receives nothing has 5 s, which double from the fourth. An outage of five minutes involves eight adopters.
 - **The list has at most 256 workers,** and changes at most once a second, because every worker gets all of it. Those are the lowest instance ids, so a successor selects the same.
 - **Reports of an unreachable port go through the coordinator,** with the next heartbeat. A lost worker now costs the store no request.
 
@@ -41,6 +42,6 @@ The times vary more between runs than between the builds. `AdoptedReadsTest` has
 ## Limits
 
 - An adopter's copies take at most a quarter of its free space. If three adopters refuse an object, or no worker has mode `workers`, every consumer reads the store as before.
-- The first reader of an object waits for all of it.
+- The first reader of an object waits for all of it, and 5 s for each adopter that cannot reach the store. With two of eight workers killed and three cut off from the store, the job above took 24 s after the fault in place of 6 s.
 - A paused adopter that holds no object of its own is not announced as lost, so the requests that are in flight wait for their timeout.
 - While the coordinator is of release 0.4.0, there are no adopters, and an unreachable worker is not told to use the store.

@@ -35,6 +35,12 @@ public final class AdoptedReads {
    */
   private static final Duration LOADING_TIMEOUT = Duration.ofSeconds(10);
 
+  /**
+   * As above, for an adopter that receives nothing. It doubles only from the fourth, because
+   * several workers can lose their link to the store together.
+   */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+
   private static final long MINIMUM_BYTES_PER_MILLISECOND = 10_000;
   private static final Duration INITIAL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration MAXIMUM_POLL_INTERVAL = Duration.ofSeconds(1);
@@ -143,14 +149,20 @@ public final class AdoptedReads {
     Duration interval = INITIAL_POLL_INTERVAL;
     while (!searches.isEmpty()) {
       checkCancellation.run();
+      int triedCount = countTriedAdopters(searches);
       askAdopters(searches, losses);
+      boolean hasNewAdopter = countTriedAdopters(searches) > triedCount;
       searches.removeIf(search -> search.isFinished);
-      if (!searches.isEmpty()) {
+      if (!searches.isEmpty() && !hasNewAdopter) {
         sleeper.sleep(interval);
         interval = Collections.min(List.of(interval.multipliedBy(2), MAXIMUM_POLL_INTERVAL));
       }
     }
     return losses;
+  }
+
+  private static int countTriedAdopters(List<Search> searches) {
+    return searches.stream().mapToInt(search -> search.askedCount + search.excluded.size()).sum();
   }
 
   private void askAdopters(List<Search> searches, Map<Location, String> losses) {
@@ -215,7 +227,8 @@ public final class AdoptedReads {
       case LOADING -> {
         long timeoutMillis =
             LOADING_TIMEOUT.toMillis() + search.object.sizeBytes() / MINIMUM_BYTES_PER_MILLISECOND;
-        if (status.loadingMillis() >> rank > timeoutMillis) {
+        if (status.loadingMillis() >> rank > timeoutMillis
+            || status.stalledMillis() >> Math.max(0, rank - 2) > STALL_TIMEOUT.toMillis()) {
           search.askedCount = Math.max(search.askedCount, rank + 2);
         }
       }

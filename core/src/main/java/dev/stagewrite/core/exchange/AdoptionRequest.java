@@ -33,11 +33,13 @@ public record AdoptionRequest(
    * The answer for one object.
    *
    * @param loadingMillis how long its state has been {@link State#LOADING}
+   * @param stalledMillis the last part of that time, in which the worker received no byte of any
+   *     copy
    * @param cause explains a loss or a refusal
    */
-  public record Status(State state, long loadingMillis, String cause) {
+  public record Status(State state, long loadingMillis, long stalledMillis, String cause) {
     static Status of(State state, String cause) {
-      return new Status(state, 0, cause);
+      return new Status(state, 0, 0, cause);
     }
   }
 

@@ -456,7 +456,7 @@ public final class ExchangeStorage {
   private Optional<String> readFromStore(ObjectStore store, RangeRead read) {
     try {
       if (worker == null) {
-        store.readRange(read.location(), null, read.offset(), read.length(), read.sink());
+        HedgedRead.readRange(store, read.location(), read.offset(), read.length(), read.sink());
       } else {
         worker.smallObjects().readRange(store, read);
       }

@@ -49,6 +49,7 @@ public final class ObjectAdopter {
   private final LongSupplier nanoClock;
   private final Map<ExchangeDirectory.Owner, Map<Item, Copy>> copiesByStage = new HashMap<>();
   private long copiedBytes;
+  private volatile long progressNanos;
 
   /**
    * Creates the adopter of the worker at {@code address}.
@@ -69,6 +70,7 @@ public final class ObjectAdopter {
     this.stagePrefixes = stagePrefixes;
     this.executor = executor;
     this.nanoClock = nanoClock;
+    this.progressNanos = nanoClock.getAsLong();
   }
 
   /** Starts the missing copies, and returns the status of each object. */
@@ -115,7 +117,12 @@ public final class ObjectAdopter {
     }
     return copy.outcome != null
         ? copy.outcome
-        : new Status(State.LOADING, Duration.ofNanos(nowNanos - copy.startNanos).toMillis(), "");
+        : new Status(
+            State.LOADING,
+            Duration.ofNanos(nowNanos - copy.startNanos).toMillis(),
+            Duration.ofNanos(Math.min(nowNanos - copy.startNanos, nowNanos - progressNanos))
+                .toMillis(),
+            "");
   }
 
   private void startRead(ExchangeDirectory.Owner owner, Item object, Copy copy) {
@@ -157,8 +164,15 @@ public final class ObjectAdopter {
           toLocalObject(object),
           object.sizeBytes(),
           channel ->
-              store.readRange(
-                  object.location(), null, 0, object.sizeBytes(), RangeSink.of(channel)));
+              HedgedRead.readRange(
+                  store,
+                  object.location(),
+                  0,
+                  object.sizeBytes(),
+                  (position, data) -> {
+                    progressNanos = nanoClock.getAsLong();
+                    RangeSink.of(channel).write(position, data);
+                  }));
       return Status.of(State.READY, "");
     } catch (StagewriteException e) {
       return e.getCode() == ErrorCode.STORE_UNAVAILABLE

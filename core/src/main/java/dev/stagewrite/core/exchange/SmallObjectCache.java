@@ -41,7 +41,7 @@ final class SmallObjectCache {
   void readRange(ObjectStore store, RangeRead read) {
     Optional<InputStream> cached = openCachedRange(store, read);
     if (cached.isEmpty()) {
-      store.readRange(read.location(), null, read.offset(), read.length(), read.sink());
+      HedgedRead.readRange(store, read.location(), read.offset(), read.length(), read.sink());
       return;
     }
     try {

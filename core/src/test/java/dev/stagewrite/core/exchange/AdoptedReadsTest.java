@@ -125,10 +125,10 @@ class AdoptedReadsTest implements AdoptedReads.Adopters {
   }
 
   @Test
-  void adopterWithoutStoreDelaysOnlyTheFirstReaders() throws IOException {
-    isCutOff = address -> address.equals(storeReaders.get(0));
+  void adoptersWithoutStoreDelayOnlyTheFirstReaders() throws IOException {
+    isCutOff = address -> storeReaders.stream().distinct().limit(3).anyMatch(address::equals);
     readWithAllReaders();
-    assertThat(Set.copyOf(storeReaders)).hasSize(2);
+    assertThat(Set.copyOf(storeReaders)).hasSize(4);
     assertThat(directReadCount).isZero();
     assertThat(Duration.ofNanos(nowNanos)).isLessThan(Duration.ofSeconds(30));
   }
@@ -137,7 +137,7 @@ class AdoptedReadsTest implements AdoptedReads.Adopters {
   void outageOfFiveMinutesInvolvesFewAdopters() throws IOException {
     isCutOff = address -> nowNanos < Duration.ofMinutes(5).toNanos();
     readWithAllReaders();
-    assertThat(Set.copyOf(storeReaders)).hasSize(5);
+    assertThat(Set.copyOf(storeReaders)).hasSize(8);
     assertThat(directReadCount).isZero();
   }
 
