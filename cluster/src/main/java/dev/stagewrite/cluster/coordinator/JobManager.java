@@ -271,16 +271,9 @@ final class JobManager implements JobService {
   private void checkRunningJobLimit(JobKey key) {
     // A check belongs to a job that was admitted, and that cannot end without it.
     if (!context.cleaner().listCheckJobs().contains(key)
-        && listJobs().stream()
-                .map(ManagedJob::getState)
-                .filter(state -> state.isActive() && state != LifecycleState.LOADING)
-                .count()
+        && listJobs().stream().filter(job -> job.getState().isActive()).count()
             >= RUNNING_JOB_LIMIT) {
-      throw StagewriteException.of(
-          ErrorCode.FAILURE,
-          "Job '%s' was refused: the cluster already runs its limit of %d jobs",
-          key.jobId(),
-          RUNNING_JOB_LIMIT);
+      throw new JobLimitException(key.jobId(), RUNNING_JOB_LIMIT);
     }
   }
 

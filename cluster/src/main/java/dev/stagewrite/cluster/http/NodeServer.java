@@ -1,6 +1,7 @@
 package dev.stagewrite.cluster.http;
 
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.coordinator.JobLimitException;
 import dev.stagewrite.cluster.coordinator.NotActiveException;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
@@ -148,9 +149,12 @@ final class NodeServer implements AutoCloseable {
         thrown instanceof UserAccessException || thrown.getCause() instanceof UserAccessException
             ? 403
             : 400;
+    int failureStatus = cause instanceof JobLimitException ? 429 : 500;
     sendJson(
         context,
-        isRetryable ? 503 : failure.code() == ErrorCode.INVALID_INPUT ? refusalStatus : 500,
+        isRetryable
+            ? 503
+            : failure.code() == ErrorCode.INVALID_INPUT ? refusalStatus : failureStatus,
         failure);
   }
 

@@ -9,8 +9,11 @@ import dev.stagewrite.cluster.scheduling.EventCounters;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,14 +42,7 @@ class JobLimitTest {
   void fullClusterRefusesJobButAdmitsCheck(@TempDir Path directory) throws Exception {
     try (ClusterFixture cluster = new ClusterFixture(directory);
         QueryBackend backend = new QueryBackend(cluster.getEnvironment())) {
-      JobManager jobs =
-          new JobManager(
-              cluster.getEnvironment(),
-              new StoppedTaskRunner(),
-              backend,
-              1,
-              new EventCounters(),
-              () -> true);
+      JobManager jobs = createManager(cluster, backend);
       for (int index = 0; index < 256; index++) {
         jobs.submitJob(
             JobSubmission.of(cluster.createRequest("result", "job" + index, 1, "FROM events")));
@@ -60,5 +56,38 @@ class JobLimitTest {
           .addCheckJob(further.toKey());
       assertThat(jobs.submitJob(further).hasEnded()).isFalse();
     }
+  }
+
+  @Test
+  void jobsThatATakeoverStillLoadsCountTowardsTheLimit(@TempDir Path directory) throws Exception {
+    try (ClusterFixture cluster = new ClusterFixture(directory);
+        QueryBackend backend = new QueryBackend(cluster.getEnvironment())) {
+      JobManager jobs = createManager(cluster, backend);
+      List<JobSubmission> submissions =
+          IntStream.rangeClosed(0, 256)
+              .mapToObj(index -> cluster.createRequest("result", "job" + index, 1, "FROM events"))
+              .map(JobSubmission::of)
+              .toList();
+      jobs.recoverJobs(
+          new JobRegistry(
+              submissions.stream().limit(256).map(job -> JobEntry.of(job, 0)).toList(),
+              List.of(),
+              List.of(),
+              Map.of()));
+
+      assertThat(jobs.submitJob(submissions.get(0)).hasEnded()).isFalse();
+      assertThatThrownBy(() -> jobs.submitJob(submissions.get(256)))
+          .isInstanceOf(JobLimitException.class);
+    }
+  }
+
+  private static JobManager createManager(ClusterFixture cluster, QueryBackend backend) {
+    return new JobManager(
+        cluster.getEnvironment(),
+        new StoppedTaskRunner(),
+        backend,
+        1,
+        new EventCounters(),
+        () -> true);
   }
 }
