@@ -12,12 +12,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Visits tables one at a time, while its coordinator is active: each table after this cluster has
- * committed to it, and all tables of the warehouse every hour. It stores nothing.
+ * committed to it, and all tables of the warehouse every hour. Compactions have a queue of their
+ * own, so that one that waits for slots delays no cleanup. It stores nothing.
  */
 public final class MaintenanceLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(MaintenanceLoop.class);
@@ -33,6 +37,8 @@ public final class MaintenanceLoop {
   private final TableCatalog catalog;
   private final boolean hasUsers;
   private final Set<Location> dueTables = new LinkedHashSet<>();
+  private final Set<Location> queuedCompactions = ConcurrentHashMap.newKeySet();
+  private final Set<Location> yieldedCompactions = ConcurrentHashMap.newKeySet();
   private Map<String, Long> seenCommitMillis = Map.of();
   private long nextSweepMillis;
 
@@ -46,12 +52,14 @@ public final class MaintenanceLoop {
 
   /** Runs rounds until the process ends. */
   public void startRounds(TaskRunner tasks) {
+    Executor compactor = tasks.createExecutor("stagewrite-compactor", 1);
     tasks.scheduleOnce(
-        ROUND_DELAY, () -> tasks.scheduleRepeatedly(ROUND_DELAY, () -> false, this::runRound));
+        ROUND_DELAY,
+        () -> tasks.scheduleRepeatedly(ROUND_DELAY, () -> false, () -> runRound(compactor)));
   }
 
-  /** Visits each table that is due. */
-  public synchronized void runRound() {
+  /** Cleans each table that is due, and passes its compaction to {@code compactor}. */
+  public synchronized void runRound(Executor compactor) {
     if (!coordinator.isActive()) {
       return;
     }
@@ -67,18 +75,32 @@ public final class MaintenanceLoop {
       nextSweepMillis = environment.clock().millis() + SWEEP_INTERVAL.toMillis();
       dueTables.addAll(catalog.listTableLocations());
     }
+    for (Location table : List.copyOf(yieldedCompactions)) {
+      yieldedCompactions.remove(table);
+      dueTables.add(table);
+    }
     for (Location table : List.copyOf(dueTables)) {
-      if (coordinator.isActive() && visitTable(table)) {
+      if (visitTable(table, TableMaintainer::cleanTable)) {
         dueTables.remove(table);
+      }
+      if (queuedCompactions.add(table)) {
+        compactor.execute(() -> compactTable(table));
       }
     }
   }
 
+  private void compactTable(Location table) {
+    queuedCompactions.remove(table);
+    if (!visitTable(table, TableMaintainer::compactTable)) {
+      yieldedCompactions.add(table);
+    }
+  }
+
   /** A table whose maintenance fails waits for its next commit, or for the next sweep. */
-  private boolean visitTable(Location table) {
+  private boolean visitTable(Location table, Predicate<TableMaintainer> step) {
     try {
-      return new TableMaintainer(coordinator, Table.at(environment, table), hasUsers)
-          .maintainTable();
+      return coordinator.isActive()
+          && step.test(new TableMaintainer(coordinator, Table.at(environment, table), hasUsers));
     } catch (RuntimeException e) {
       LOGGER.warn("The maintenance of table={} failed: {}", table, Failure.of(e).toSingleLine());
       return true;

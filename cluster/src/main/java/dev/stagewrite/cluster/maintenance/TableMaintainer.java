@@ -79,15 +79,17 @@ public final class TableMaintainer {
     this.openJobs = new OpenJobs(coordinator, table);
   }
 
-  /** Returns false if a step has yielded to another job, so that the table needs another visit. */
-  public boolean maintainTable() {
-    TableMetadata metadata = findMaintainedMetadata().orElse(null);
-    if (metadata == null) {
-      return true;
-    }
-    // Cleanup first, so that a table whose compaction fails is still cleaned.
-    boolean isCleaned = cleanTable(metadata);
-    return findMaintainedMetadata().map(this::compactTable).orElse(true) && isCleaned;
+  /**
+   * Expires versions and deletes unreferenced files. Returns false if it has yielded to another
+   * job, so that the table needs another visit.
+   */
+  public boolean cleanTable() {
+    return findMaintainedMetadata().map(this::cleanTable).orElse(true);
+  }
+
+  /** Returns as {@link #cleanTable()}. It waits for idle slots, which can take any time. */
+  public boolean compactTable() {
+    return findMaintainedMetadata().map(this::compactTable).orElse(true);
   }
 
   private Optional<TableMetadata> findMaintainedMetadata() {

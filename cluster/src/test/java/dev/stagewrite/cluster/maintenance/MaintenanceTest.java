@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -74,7 +75,9 @@ class MaintenanceTest {
   }
 
   private boolean maintainTable() {
-    return new TableMaintainer(coordinator, table, /* hasUsers= */ false).maintainTable();
+    TableMaintainer maintainer = new TableMaintainer(coordinator, table, /* hasUsers= */ false);
+    boolean isCleaned = maintainer.cleanTable();
+    return maintainer.compactTable() && isCleaned;
   }
 
   private List<Long> listVersions() {
@@ -92,13 +95,43 @@ class MaintenanceTest {
     MaintenanceLoop loop =
         new MaintenanceLoop(cluster.getEnvironment(), coordinator, catalog, /* hasUsers= */ true);
 
-    loop.runRound();
+    loop.runRound(Runnable::run);
     assertThat(table.loadHead().getSnapshot(null).summary()).containsEntry("total-data-files", "1");
     maintainTable();
 
     assertThat(listVersions()).containsExactly(1L, 2L, 3L, 4L);
     assertThat(catalog.listTableLocations()).containsExactly(location);
     cluster.assertAllRowsOnce("billing/invoices", 3);
+  }
+
+  @Test
+  void waitingCompactionDelaysNoCleanup() {
+    appendFiles(0, 2, ENABLED);
+    MaintenanceLoop loop =
+        new MaintenanceLoop(cluster.getEnvironment(), coordinator, catalog, /* hasUsers= */ false);
+    List<Runnable> compactions = new ArrayList<>();
+    loop.runRound(compactions::add);
+    Table waiting = table;
+    table = cluster.getTable("billing/credits");
+    location = table.getLocation();
+    appendFiles(0, 2, EXPIRING);
+    ClusterFixture.waitUntil(
+        () ->
+            new VersionManager(table)
+                .expireVersions(Duration.ofMillis(1), 1, /* isDryRun= */ true)
+                .expiredVersions()
+                .contains(1L));
+
+    ClusterFixture.waitUntil(
+        () -> {
+          loop.runRound(compactions::add);
+          return listVersions().equals(List.of(2L));
+        });
+
+    assertThat(compactions).hasSize(2);
+    compactions.forEach(Runnable::run);
+    assertThat(waiting.loadHead().getSnapshot(null).summary())
+        .containsEntry("total-data-files", "1");
   }
 
   @Test
@@ -190,7 +223,7 @@ class MaintenanceTest {
     Path files = location.resolve("data/append-0").toPath();
     Files.createSymbolicLink(files, Files.move(files, directory.resolve("payroll")));
 
-    assertThatThrownBy(new TableMaintainer(coordinator, table, /* hasUsers= */ true)::maintainTable)
+    assertThatThrownBy(new TableMaintainer(coordinator, table, /* hasUsers= */ true)::compactTable)
         .hasMessageContaining("may not read");
     assertThat(listVersions()).containsExactly(1L, 2L, 3L);
   }
@@ -267,7 +300,7 @@ class MaintenanceTest {
             });
 
     new TableMaintainer(coordinator, Table.at(environment, location), /* hasUsers= */ false)
-        .maintainTable();
+        .cleanTable();
 
     assertThat(listVersions()).startsWith(1L, 2L, 3L);
   }
