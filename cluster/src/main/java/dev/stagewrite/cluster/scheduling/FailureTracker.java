@@ -18,6 +18,12 @@ final class FailureTracker {
   private final Map<Integer, Integer> failureCounts = new HashMap<>();
   private final Map<Integer, Set<String>> failedWorkerNames = new HashMap<>();
 
+  /**
+   * Also has the workers that could not reach the store. They may run the batch again, since the
+   * store may be the cause.
+   */
+  private final Map<Integer, Set<String>> faultyWorkerNames = new HashMap<>();
+
   /** The workers whose latest attempt failed. */
   private final Map<WorkerSession, Backoff> backoffs = new HashMap<>();
 
@@ -33,8 +39,11 @@ final class FailureTracker {
     return failureCounts.merge(batchIndex, 1, Integer::sum) >= FAILURE_LIMIT;
   }
 
-  void addFailedAttempt(int batchIndex, WorkerSession worker) {
-    failedWorkerNames.computeIfAbsent(batchIndex, index -> new HashSet<>()).add(worker.name);
+  void addFailedAttempt(int batchIndex, WorkerSession worker, boolean isStoreFailure) {
+    faultyWorkerNames.computeIfAbsent(batchIndex, index -> new HashSet<>()).add(worker.name);
+    if (!isStoreFailure) {
+      failedWorkerNames.computeIfAbsent(batchIndex, index -> new HashSet<>()).add(worker.name);
+    }
   }
 
   /**
@@ -62,8 +71,8 @@ final class FailureTracker {
 
   /** Records the success of a batch, and counts a fault for each worker that failed it. */
   void addBatchSuccess(int batchIndex) {
-
-    Set<String> names = failedWorkerNames.remove(batchIndex);
+    failedWorkerNames.remove(batchIndex);
+    Set<String> names = faultyWorkerNames.remove(batchIndex);
     if (names != null) {
       workers.stream()
           .filter(worker -> names.contains(worker.name))

@@ -137,12 +137,10 @@ final class ReportHandler {
       } else if (failure != null && failure.missingIndex() != null) {
         job.indexRepairs.addReport(delivery, failure.missingIndex(), failure.message());
       } else if (failure != null) {
-        if (failure.code() != ErrorCode.STORE_UNAVAILABLE) {
-          job.failures.addFailedAttempt(batchIndex, delivery.worker);
-        }
+        boolean isStoreFailure = failure.code() == ErrorCode.STORE_UNAVAILABLE;
+        job.failures.addFailedAttempt(batchIndex, delivery.worker, isStoreFailure);
         delivery.worker.failureCount++;
-        job.failures.addWorkerFailure(
-            delivery.worker, failure.code() == ErrorCode.STORE_UNAVAILABLE, nowNanos);
+        job.failures.addWorkerFailure(delivery.worker, isStoreFailure, nowNanos);
         job.failures.updateHealth(dispatcher.workers);
         countFailure(job, batchIndex, failure, delivery.worker, delivery.isOldestAttempt(nowNanos));
       }
