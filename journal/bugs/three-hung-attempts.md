@@ -16,5 +16,7 @@ ones included, so it eventually exceeds any batch's duration. Raising the limit 
 **Cost.** In a stage without a finished batch, the first replacement comes after 21 minutes. If the first two attempts hang and the third needs over nine times
 the threshold, it is restarted until the timeout suffices.
 
-**Open.** If the replaced attempt is in a call that DuckDB cannot interrupt, its worker kills the engine process after 10 s, and the oldest attempts of other batches in it start again.
-An independent tester (a model) saw that in one run, with right rows. `SchedulerTest.knownIssueReplacementCancelsAttemptBesideOldestOnes` shows the cancellation.
+**Open.** If the replaced attempt is in a call that DuckDB cannot interrupt, its worker kills the engine process, and the oldest attempts of other batches in it start again.
+An independent tester (a model) saw that in one run, with right rows, when the kill came after 10 s. It now waits as long as the oldest of those attempts had computed, unless another job waits for a slot
+(`ProcessExecutorTest.ignoredCancellationWaitsAsLongAsTheOtherAttemptHasComputed`). Waiting without a limit would keep the slot and its memory from a batch that needs them, and a process for each attempt costs a JVM for each slot.
+`SchedulerTest.knownIssueReplacementCancelsAttemptBesideOldestOnes` shows the cancellation.

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -48,7 +49,10 @@ final class ProcessExecutor implements AttemptExecutor {
 
   private static final int CANCELLATION_TICKS = 12;
 
-  /** Applies while the attempt's job still runs, and a kill would cost other attempts' work. */
+  /**
+   * The least timeout while the attempt's job still runs, and a kill would cost other attempts'
+   * work.
+   */
   private static final int SHARED_CANCELLATION_TICKS = 40;
 
   private static final int SILENCE_TICKS = 240;
@@ -90,6 +94,7 @@ final class ProcessExecutor implements AttemptExecutor {
 
     private String inputDescription = "not yet fetched";
     private boolean holdsSlot;
+    private long slotTick;
     private boolean isComputed;
     private long outputBytes;
     private int crashCount;
@@ -150,12 +155,23 @@ final class ProcessExecutor implements AttemptExecutor {
       @Nullable ExchangeSettings exchange,
       Map<String, String> variables,
       Consumer<Event> listener) {
+    this(settings, memoryLimitBytes, exchange, variables, listener, TICK);
+  }
+
+  /** Calls {@link #superviseChildren} at once, and then after each {@code tickInterval}. */
+  ProcessExecutor(
+      WorkerSettings settings,
+      long memoryLimitBytes,
+      @Nullable ExchangeSettings exchange,
+      Map<String, String> variables,
+      Consumer<Event> listener,
+      Duration tickInterval) {
     this.memoryLimitBytes = memoryLimitBytes;
     this.variables = variables;
     this.exchange = exchange;
     this.settings = settings;
     this.listener = listener;
-    ThreadPools.scheduleRepeatedly(timer, TICK, this::superviseChildren);
+    ThreadPools.scheduleRepeatedly(timer, tickInterval, this::superviseChildren);
   }
 
   @Override
@@ -262,6 +278,7 @@ final class ProcessExecutor implements AttemptExecutor {
           started.assignmentId(),
           attempt -> {
             attempt.holdsSlot = true;
+            attempt.slotTick = currentTick;
             attempt.inputDescription = started.inputDescription();
           });
     } else if (event.computed() != null) {
@@ -314,7 +331,7 @@ final class ProcessExecutor implements AttemptExecutor {
     suspicionEndTicks.put(attempt.assignment.plan().job(), currentTick + SUSPICION_TICKS);
   }
 
-  private synchronized void superviseChildren() {
+  synchronized void superviseChildren() {
     if (isClosed) {
       return;
     }
@@ -322,15 +339,11 @@ final class ProcessExecutor implements AttemptExecutor {
     suspicionEndTicks.values().removeIf(endTick -> endTick < currentTick);
     for (Child child : children.values()) {
       List<Attempt> running = child.listAttempts();
-      boolean hasOtherWork =
-          running.stream()
-              .anyMatch(attempt -> attempt.holdsSlot && attempt.cancellationTick == null);
       for (Attempt attempt : running) {
-        int timeoutTicks =
-            hasOtherWork && !attempt.hasJobEnded ? SHARED_CANCELLATION_TICKS : CANCELLATION_TICKS;
         if ((attempt.holdsSlot || child.filteringIds.contains(attempt.assignment.id()))
             && attempt.cancellationTick != null
-            && currentTick - attempt.cancellationTick > timeoutTicks) {
+            && currentTick - attempt.cancellationTick
+                > getCancellationTimeoutTicks(attempt, attempt.cancellationTick, running)) {
           LOGGER.warn(
               "{} ignores its cancellation; killing its engine process",
               attempt.assignment.describeBatch());
@@ -346,6 +359,29 @@ final class ProcessExecutor implements AttemptExecutor {
     }
     enforceMemoryLimit();
     children.computeIfAbsent(Optional.empty(), Child::new);
+  }
+
+  /**
+   * A kill restarts the other attempts of the process, so it waits as long as the oldest had
+   * computed, unless another job is waiting for a slot (journal/bugs/three-hung-attempts.md).
+   */
+  private long getCancellationTimeoutTicks(
+      Attempt cancelled, long cancellationTick, List<Attempt> running) {
+    OptionalLong oldestTick =
+        running.stream()
+            .filter(attempt -> attempt.holdsSlot && attempt.cancellationTick == null)
+            .mapToLong(attempt -> attempt.slotTick)
+            .min();
+    if (oldestTick.isEmpty() || cancelled.hasJobEnded) {
+      return CANCELLATION_TICKS;
+    }
+    boolean delaysOtherJob =
+        attempts.values().stream()
+            .filter(attempt -> !attempt.holdsSlot && !attempt.isComputed)
+            .filter(attempt -> attempt.cancellationTick == null)
+            .anyMatch(attempt -> !attempt.assignment.plan().equals(cancelled.assignment.plan()));
+    return Math.max(
+        SHARED_CANCELLATION_TICKS, delaysOtherJob ? 0 : cancellationTick - oldestTick.getAsLong());
   }
 
   /**
