@@ -6,7 +6,8 @@
 
 **Cause.** A new record started at epoch 1, and a worker changes only to a higher epoch.
 
-**Fix.** A takeover exceeds every epoch that the coordinator has read, which also covers a restored record. A coordinator that starts after the loss still begins at 1.
-Raising the epoch above those that workers report was rejected, because two clusters that share a worker by mistake would restart each other's terms without end.
+**Fix.** A takeover exceeds every epoch that the coordinator has read, which also covers a restored record.
+A coordinator that starts after the loss has read none, so a holder also starts a new term above the epoch that a worker reports for another coordinator. The write is conditional, so a former holder cannot do that.
+A process does it once, because two clusters that share a worker by mistake would otherwise restart each other's terms without end.
 
-**Test.** `LeaderLeaseTest.lostRecordDoesNotRepeatAnEpoch`.
+**Test.** `LeaderLeaseTest.lostRecordDoesNotRepeatAnEpoch` and `holderExceedsTheEpochOfItsWorkersOnce`; `LostLeaseTest` has a real worker.

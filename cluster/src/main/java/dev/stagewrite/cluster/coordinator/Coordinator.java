@@ -400,6 +400,21 @@ public final class Coordinator
     }
 
     @Override
+    public long getForeignEpoch() {
+      synchronized (Coordinator.this) {
+        long highestEpoch =
+            connections.stream()
+                .mapToLong(connection -> connection.followedEpoch)
+                .max()
+                .orElse(CoordinatorMessage.STANDBY_EPOCH);
+        return connections.stream()
+                .anyMatch(connection -> connection.registeredEpoch == highestEpoch)
+            ? CoordinatorMessage.STANDBY_EPOCH
+            : highestEpoch;
+      }
+    }
+
+    @Override
     public void endTerm() {
       switchTerm(CoordinatorMessage.STANDBY_EPOCH, null);
     }
@@ -416,6 +431,8 @@ public final class Coordinator
     private volatile @Nullable Receiver<WorkerMessage> termReceiver;
     private volatile long silenceDeadlineNanos = tasks.getNanos();
     private volatile boolean isOrphaned;
+    private volatile long followedEpoch = CoordinatorMessage.STANDBY_EPOCH;
+    private volatile long registeredEpoch = CoordinatorMessage.STANDBY_EPOCH;
 
     WorkerConnection(Consumer<CoordinatorMessage> sender) {
       this.sender = sender;
@@ -431,6 +448,10 @@ public final class Coordinator
     public void receiveMessage(WorkerMessage message) {
       silenceDeadlineNanos = tasks.getNanos() + WORKER_SILENCE_TIMEOUT.toNanos();
       isOrphaned = message.epoch() == CoordinatorMessage.STANDBY_EPOCH;
+      if (message.registration() != null) {
+        registeredEpoch = message.epoch();
+      }
+      followedEpoch = message.epoch();
       Receiver<WorkerMessage> receiver = termReceiver;
       if (receiver != null) {
         receiver.receiveMessage(message);

@@ -2,6 +2,8 @@ package dev.stagewrite.cluster.coordinator;
 
 import dev.stagewrite.cluster.concurrent.TaskRunner;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
@@ -65,10 +67,14 @@ final class LeaderLease {
   private volatile long requestedTakeoverEpoch = CoordinatorMessage.STANDBY_EPOCH;
   private volatile long requestedTakeoverNanos;
   private @Nullable String lastEtag;
+  private @Nullable String corruptEtag;
   private long heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
 
   /** Outlasts a lost or restored record, since workers change only to a higher epoch. */
   private long maximumEpoch;
+
+  /** Only once, or two clusters that share a worker would restart each other's terms forever. */
+  private boolean hasRaisedEpoch;
 
   private final AtomicLong startedRenewalCount = new AtomicLong();
   private long storedRenewalNumber;
@@ -96,6 +102,12 @@ final class LeaderLease {
 
     /** Counts those of them that are connected to no active coordinator. */
     int countOrphanedWorkers();
+
+    /**
+     * Returns the highest epoch in which a worker follows another coordinator. After the record was
+     * lost or restored, that can be a former holder that no longer reaches the store.
+     */
+    long getForeignEpoch();
 
     /** Receives the holder's registry on each read of a standby. Must not block. */
     void observeJobs(List<JobEntry> jobs);
@@ -154,7 +166,11 @@ final class LeaderLease {
       return;
     }
     if (isHeld()) {
-      if (++pollCount % POLLS_PER_RENEWAL == 0) {
+      long foreignEpoch = listener.getForeignEpoch();
+      if (!hasRaisedEpoch && foreignEpoch >= heldEpoch) {
+        // The write fails if the other coordinator has taken over this record.
+        hasRaisedEpoch = writeRecord(foreignEpoch + 1, id, listener.getRegistry());
+      } else if (++pollCount % POLLS_PER_RENEWAL == 0) {
         renewLease();
       }
       return;
@@ -224,11 +240,27 @@ final class LeaderLease {
 
   private @Nullable ClusterRecord readRecord() {
     StoredObject object = store.getObject(location).orElse(null);
-    ClusterRecord record =
-        object == null ? null : ClusterRecord.FORMAT.decodeRecord(object.content(), location);
+    ClusterRecord record = object == null ? null : decodeRecord(object);
     hasReadRecord = true;
     observeRecord(record, object == null ? null : object.etag());
     return record;
+  }
+
+  /** Returns null for a record that two reads have shown to be corrupt, which counts as lost. */
+  private @Nullable ClusterRecord decodeRecord(StoredObject object) {
+    try {
+      return ClusterRecord.FORMAT.decodeRecord(object.content(), location);
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
+      if (!object.etag().equals(corruptEtag)) {
+        corruptEtag = object.etag();
+        throw e;
+      }
+      LOGGER.warn("coordinator={} replaces the lease: {}", name, e.getMessage());
+      return null;
+    }
   }
 
   private boolean writeRecord(long epoch, @Nullable String holderId, JobRegistry registry) {
@@ -290,11 +322,12 @@ final class LeaderLease {
     lastRecord = record;
     maximumEpoch = Math.max(maximumEpoch, record == null ? 0 : record.epoch());
     boolean isOwn = record != null && id.equals(record.holderId());
-    if (isHeld() && !isOwn) {
+    if (isHeld() && !(record != null && isOwn && record.epoch() == heldEpoch)) {
       LOGGER.info("coordinator={} is no longer active after epoch={}", name, heldEpoch);
       heldEpoch = CoordinatorMessage.STANDBY_EPOCH;
       listener.endTerm();
-    } else if (!isHeld() && record != null && isOwn) {
+    }
+    if (!isHeld() && record != null && isOwn) {
       LOGGER.info(
           "coordinator={} is active in epoch={} with jobCount={}",
           name,

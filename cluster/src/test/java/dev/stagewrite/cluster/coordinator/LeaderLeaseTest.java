@@ -3,12 +3,14 @@ package dev.stagewrite.cluster.coordinator;
 import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.api.InjectedFaults;
 import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobLimits;
 import dev.stagewrite.cluster.concurrent.SystemTaskRunner;
 import dev.stagewrite.core.Digests;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.storage.LocalObjectStore;
 import dev.stagewrite.core.storage.Location;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Polls leases in a fixed order. They count reads, so no time has to pass. */
 class LeaderLeaseTest {
@@ -38,6 +41,7 @@ class LeaderLeaseTest {
     final int orphanedWorkerCount;
     final LeaderLease lease;
     Runnable registryListener = () -> {};
+    long foreignEpoch;
 
     Candidate(String name, int workerCount, int orphanedWorkerCount) {
       this.name = name;
@@ -74,6 +78,11 @@ class LeaderLeaseTest {
     @Override
     public int countOrphanedWorkers() {
       return orphanedWorkerCount;
+    }
+
+    @Override
+    public long getForeignEpoch() {
+      return foreignEpoch;
     }
 
     @Override
@@ -213,5 +222,68 @@ class LeaderLeaseTest {
                 .decodeRecord(Files.readAllBytes(directory.resolve("lease")), "lease")
                 .epoch())
         .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9, 100})
+  void corruptRecordIsReplacedAfterASecondRead(int retainedLength) throws IOException {
+    new Candidate("first", 0, 0).lease.pollLease();
+    Path file = directory.resolve("lease");
+    Files.writeString(file, Files.readString(file).substring(0, retainedLength));
+    Candidate second = new Candidate("second", 0, 0);
+
+    assertThatThrownBy(second.lease::pollLease).hasMessageContaining("corrupt");
+    second.lease.pollLease();
+
+    assertThat(startedTerms).containsExactly("first", "second");
+  }
+
+  @Test
+  void recordOfALaterReleaseIsNotReplaced() throws IOException {
+    String content =
+        "{\"formatVersion\":99,\"crc32c\":%d,\"value\":{}}"
+            .formatted(Digests.computeCrc32c("{}".getBytes(UTF_8), 0, 2));
+    Path file = Files.writeString(directory.resolve("lease"), content);
+    Candidate candidate = new Candidate("first", 0, 0);
+
+    for (int pollIndex = 0; pollIndex < 3; pollIndex++) {
+      assertThatThrownBy(candidate.lease::pollLease).isInstanceOf(StagewriteException.class);
+    }
+
+    assertThat(file).hasContent(content);
+  }
+
+  @Test
+  void holderExceedsTheEpochOfItsWorkersOnce() throws IOException {
+    Candidate holder = new Candidate("first", 0, 0);
+    holder.lease.pollLease();
+    for (long foreignEpoch : List.of(7L, 9L)) {
+      holder.foreignEpoch = foreignEpoch;
+      holder.lease.pollLease();
+      holder.lease.pollLease();
+    }
+
+    assertThat(startedTerms).containsExactly("first", "first");
+    assertThat(
+            ClusterRecord.FORMAT
+                .decodeRecord(Files.readAllBytes(directory.resolve("lease")), "lease")
+                .epoch())
+        .isEqualTo(8);
+  }
+
+  @Test
+  void formerHolderDoesNotExceedTheEpochOfItsSuccessor() {
+    Candidate first = new Candidate("first", 0, 0);
+    Candidate second = new Candidate("second", 0, 0);
+    first.lease.pollLease();
+    for (int pollIndex = 0; pollIndex < POLL_COUNT; pollIndex++) {
+      second.lease.pollLease();
+    }
+
+    first.foreignEpoch = 2;
+    first.lease.pollLease();
+
+    assertThat(startedTerms).containsExactly("first", "second");
+    assertThat(first.lease.renewLease()).isFalse();
   }
 }
