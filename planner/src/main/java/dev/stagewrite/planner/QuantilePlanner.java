@@ -7,6 +7,7 @@ import dev.stagewrite.sql.relation.Aggregate;
 import dev.stagewrite.sql.relation.AggregateCall;
 import dev.stagewrite.sql.relation.Expression;
 import dev.stagewrite.sql.relation.ExpressionFactory;
+import dev.stagewrite.sql.relation.Operator;
 import dev.stagewrite.sql.relation.Window;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -24,7 +25,8 @@ import java.util.stream.Collectors;
 
 /**
  * Divides exact quantiles. {@link RangeWindowPlanner} numbers the values of each group, so that a
- * partial aggregate can collect the few beside each quantile.
+ * partial aggregate can collect the few beside each quantile. A row is repeated for each argument,
+ * so that one window numbers them all.
  */
 final class QuantilePlanner {
   /** A list of up to this many values reproduces the weights of an interpolation. */
@@ -43,10 +45,18 @@ final class QuantilePlanner {
   private final ExpressionFactory factory;
   private final Aggregate aggregate;
   private final Subplan input;
-  private final Map<String, Expression> values = new LinkedHashMap<>();
-  private final Map<String, Expression> windowCalls = new LinkedHashMap<>();
-  private final Map<String, Ranking> rankingsBySql = new HashMap<>();
+  private final List<Argument> arguments = new ArrayList<>();
+  private final Map<String, String> fractionsBySearch = new HashMap<>();
+
+  /** The column of the values of each type, and that of their count in a row's group. */
+  private final Map<SqlType, ValueColumns> columnsByType = new LinkedHashMap<>();
+
+  /** The column with the index in {@link #arguments} of a row's value. */
+  private final String argumentIndex;
+
+  private final String number;
   private final Map<String, AggregateCall> calls = new LinkedHashMap<>();
+  private final Map<String, Integer> argumentIndexesByCall = new HashMap<>();
   private final Map<String, Expression> results = new LinkedHashMap<>();
 
   /**
@@ -66,14 +76,22 @@ final class QuantilePlanner {
    * @param number a row's position in the order of {@code value}, from 1, with NULLs last
    * @param count the number of values in the row's group
    * @param groupCount that number, as a column of the aggregate
+   * @param index the argument's index in {@link #arguments}
    */
-  private record Ranking(String value, String number, String count, String groupCount) {}
+  private record Ranking(String value, String number, String count, String groupCount, int index) {}
+
+  private record ValueColumns(String value, String count) {}
+
+  /** A distinct first argument of the quantiles. */
+  private record Argument(Expression value, Ranking ranking) {}
 
   private QuantilePlanner(PlanningContext context, Aggregate aggregate, Subplan input) {
     this.context = context;
     this.factory = context.factory();
     this.aggregate = aggregate;
     this.input = input;
+    argumentIndex = factory.createColumn();
+    number = factory.createColumn();
   }
 
   /** Returns empty unless {@code aggregate} has a quantile, and all its calls can be divided. */
@@ -101,20 +119,33 @@ final class QuantilePlanner {
           return Optional.empty();
         }
         results.put(entry.getKey(), result.get());
-      } else {
-        calls.put(entry.getKey(), entry.getValue());
       }
     }
     List<String> keys = aggregate.keys();
     List<String> otherColumns = new ArrayList<>(aggregate.listColumns());
     otherColumns.removeAll(results.keySet());
     Set<String> readColumns = new LinkedHashSet<>(keys);
-    calls.values().forEach(call -> readColumns.addAll(call.toExpression().getColumns()));
+    aggregate
+        .calls()
+        .forEach(
+            (column, call) -> {
+              if (!isQuantile(call)) {
+                calls.put(column, call);
+                readColumns.addAll(call.toExpression().getColumns());
+              }
+            });
     readColumns.retainAll(input.root().listColumns());
-    Subplan rows = input.selectColumns(List.copyOf(readColumns), values);
+    List<String> windowKeys = new ArrayList<>(keys);
+    if (arguments.size() > 1) {
+      windowKeys.add(argumentIndex);
+      calls.replaceAll(
+          (column, call) ->
+              call.addFilter(testIndex(argumentIndexesByCall.getOrDefault(column, 0))));
+    }
+    Subplan rows = selectValueRows(List.copyOf(readColumns));
     Subplan numbered =
         new RangeWindowPlanner(context, exchanges)
-            .planWindow(new Window(rows.root(), keys, windowCalls, List.of()), rows);
+            .planWindow(new Window(rows.root(), windowKeys, createWindowCalls(), List.of()), rows);
     for (Map<String, Expression> step : searchSteps) {
       numbered = Subplans.addColumns(numbered, step);
     }
@@ -135,10 +166,12 @@ final class QuantilePlanner {
     }
     Expression value = call.maskValue(call.arguments().get(0));
     SqlType valueType = Subplans.describeValue(context, input, value);
-    if (isAmbiguouslyOrdered(valueType)) {
+    // DuckDB's CASE fails for a fixed-size array.
+    if (isAmbiguouslyOrdered(valueType)
+        || valueType.containsType(part -> part.getKind() == SqlType.Kind.ARRAY)) {
       return Optional.empty();
     }
-    Ranking ranking = rankValues(value);
+    Ranking ranking = rankValues(value, valueType);
     if (call.name().equals("median")) {
       List<BigDecimal> half = List.of(new BigDecimal("0.5"));
       return Optional.of(
@@ -178,33 +211,78 @@ final class QuantilePlanner {
                     : Expression.of("%s[1]", list));
   }
 
-  private Ranking rankValues(Expression value) {
-    return rankingsBySql.computeIfAbsent(
-        value.getSql(),
-        unused -> {
-          Ranking ranking =
-              new Ranking(
-                  factory.createColumn(),
-                  factory.createColumn(),
-                  factory.createColumn(),
-                  factory.createColumn());
-          values.put(ranking.value(), value);
-          windowCalls.put(
-              ranking.number(), parseCall("row_number()", ranking, "UNBOUNDED PRECEDING"));
-          windowCalls.put(
-              ranking.count(),
-              parseCall(
-                  "count(" + ranking.value() + ")",
-                  ranking,
-                  "BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"));
-          calls.put(ranking.groupCount(), AggregateCall.of("count", ranking.value()));
-          return ranking;
-        });
+  private Ranking rankValues(Expression value, SqlType type) {
+    for (Argument argument : arguments) {
+      if (argument.value().getSql().equals(value.getSql())) {
+        return argument.ranking();
+      }
+    }
+    ValueColumns columns =
+        columnsByType.computeIfAbsent(
+            type, unused -> new ValueColumns(factory.createColumn(), factory.createColumn()));
+    Ranking ranking =
+        new Ranking(
+            columns.value(), number, columns.count(), factory.createColumn(), arguments.size());
+    calls.put(ranking.groupCount(), AggregateCall.of("count", ranking.value()));
+    argumentIndexesByCall.put(ranking.groupCount(), ranking.index());
+    arguments.add(new Argument(value, ranking));
+    return ranking;
   }
 
-  private Expression parseCall(String function, Ranking ranking, String frame) {
-    return parseExpression(
-        "%s OVER (ORDER BY %s ASC NULLS LAST ROWS %s)".formatted(function, ranking.value(), frame));
+  private Expression testIndex(int index) {
+    return parseExpression(argumentIndex + " = " + index);
+  }
+
+  /**
+   * Returns a row for each argument of each input row. It has the value in the column of its type,
+   * and NULL in those of the other types.
+   */
+  private Subplan selectValueRows(List<String> columns) {
+    Map<String, Expression> values = new LinkedHashMap<>();
+    if (arguments.size() == 1) {
+      values.put(arguments.get(0).ranking().value(), arguments.get(0).value());
+      return input.selectColumns(columns, values);
+    }
+    Map<String, String> branchesByColumn = new LinkedHashMap<>();
+    for (Argument argument : arguments) {
+      String column = addColumn(values, argument.value());
+      branchesByColumn.merge(
+          argument.ranking().value(),
+          " WHEN %s = %s THEN %s".formatted(argumentIndex, argument.ranking().index(), column),
+          String::concat);
+    }
+    Map<String, Expression> items = new LinkedHashMap<>();
+    branchesByColumn.forEach(
+        (column, branches) -> items.put(column, parseExpression("CASE" + branches + " END")));
+    Subplan repeated =
+        Subplans.addColumns(
+            input.selectColumns(columns, values),
+            Map.of(
+                argumentIndex,
+                parseExpression("unnest(range(%s)::INTEGER[])".formatted(arguments.size()))));
+    Subplan rows =
+        repeated.selectColumns(Operator.mergeColumns(columns, List.of(argumentIndex)), items);
+    return rows.withEstimate(rows.estimate().scaleRows(arguments.size()));
+  }
+
+  private Map<String, Expression> createWindowCalls() {
+    String order =
+        columnsByType.values().stream()
+            .map(columns -> columns.value() + " ASC NULLS LAST")
+            .collect(Collectors.joining(", "));
+    Map<String, Expression> windowCalls = new LinkedHashMap<>();
+    windowCalls.put(
+        number,
+        parseExpression(
+            "row_number() OVER (ORDER BY %s ROWS UNBOUNDED PRECEDING)".formatted(order)));
+    for (ValueColumns columns : columnsByType.values()) {
+      windowCalls.put(
+          columns.count(),
+          parseExpression(
+              "count(%s) OVER (ORDER BY %s ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)"
+                  .formatted(columns.value(), order)));
+    }
+    return windowCalls;
   }
 
   private static Ranking reverseRanking(Ranking ranking) {
@@ -212,7 +290,8 @@ final class QuantilePlanner {
         ranking.value(),
         "(%s + 1 - %s)".formatted(ranking.count(), ranking.number()),
         ranking.count(),
-        ranking.groupCount());
+        ranking.groupCount(),
+        ranking.index());
   }
 
   /** Collects the values whose position is within 2 of a quantile's, in one aggregate. */
@@ -224,7 +303,9 @@ final class QuantilePlanner {
                 .formatted(
                     position,
                     ranking.count(),
-                    findNearestFraction(position, ranking.count(), fractions)));
+                    fractionsBySearch.computeIfAbsent(
+                        position + ranking.count() + fractions,
+                        unused -> findNearestFraction(position, ranking.count(), fractions))));
     Expression pair =
         parseExpression("{'number': %s, 'value': %s}".formatted(ranking.number(), ranking.value()));
     String pairs = factory.createColumn();
@@ -232,6 +313,7 @@ final class QuantilePlanner {
         pairs,
         new AggregateCall(
             SplitAggregate.UNORDERED_LIST, List.of(pair), false, List.of(), condition, false));
+    argumentIndexesByCall.put(pairs, ranking.index());
     String template = "list_transform(%s, lambda _pair: _pair['";
     return new Candidates(
         ranking.groupCount(),
