@@ -8,8 +8,11 @@
   Doing that always made TPC-H 21 use 7% more processor time, because its few outer rows were no longer broadcast. So the inner join stays if the
   outer rows are estimated at under an eighth of the others; it then tests all pairs of a key. TPC-H 21 has its earlier stages again. TPC-H 20 has two
   stages fewer (1.4 to 1.7 s, against 1.5 to 1.7 s at scale factor 2), and the other 20 queries have the same SQL in every stage.
+- **Second fix:** That exception made an `EXISTS` of 2% of 10 million rows quadratic, so it is gone. A semi or anti join with a condition now always builds the side that it
+  does not return, also where DuckDB had swapped the sides. The job's key filter removes the rows that the few outer keys cannot match.
+  Cost: TPC-H 21 at scale factor 2 has four more stages. It took 5.3 to 5.6 CPU seconds, against 5.3 to 6.2; its elapsed time, 2.1 to 2.3 s against 1.5 to 1.8 s, was measured under other load, without alternation.
 - **Still open:** With other conditions and a key that is hot on both sides, every batch builds a table of the whole right side. 22 million such rows did not fit.
-- **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `keepsTheInnerJoinOfAnExistsWithFewOuterRows`.
+- **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `stopsAtTheFirstMatchOfFewOuterRows`.
 
 Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.
 

@@ -5,6 +5,8 @@
 - **Cause:** DuckDB cannot filter a preserved side, so it tests the condition after pairing the rows.
 - **Fix:** A stage's SQL also makes the condition a key of the hash join. It is under `TRY`, so a row without a partner raises no new error. Cost: the
   condition is evaluated once more for each row. A key that is hot on both sides still needs the memory for one of them in every batch.
+- **Second fix:** [Conditions that can fail](preserved-side-key-throws-for-each-row.md) were then excluded, which included all arithmetic. Arithmetic fails only on an overflow, which few rows have, so it is part of the key again.
+  A row without a partner that does overflow costs about 9 microseconds. `sqrt`, `strptime` and `%` by a column can fail for many rows, and stay outside.
 - **Test:** `HotKeyTest.makesAConditionOnAPreservedSideAKeyOfTheJoin`.
 
 Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.

@@ -3,7 +3,7 @@ SELECT a.id FROM events a SEMI JOIN events b ON b.customer = a.customer AND b.de
 -- anti_join
 SELECT a.id FROM events a ANTI JOIN events b ON b.customer = a.customer AND b.depot <> a.depot AND b.day_count <> a.day_count
 -- range_semi_join
-SELECT id FROM events SEMI JOIN (SELECT range AS band, range * 20 AS low, range * 20 + 10 AS high FROM range(200))
+SELECT id FROM events SEMI JOIN (SELECT range AS band, range * 500 AS low, range * 500 + 250 AS high FROM range(200))
 ON amount >= low AND amount < high AND id + band >= 0
 -- exists
 SELECT id FROM events a WHERE EXISTS (FROM events b WHERE b.customer = a.customer AND b.id <> a.id);

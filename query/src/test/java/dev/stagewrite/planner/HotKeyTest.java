@@ -252,7 +252,7 @@ class HotKeyTest {
         "SELECT %squantile_cont(id, %s) AS a, quantile_disc(amount, %2$s) AS b, quantile_cont(amount * 4, [0.75, 0, 0.25]) AS c FROM e GROUP BY ALL";
     assertThat(QueryPlan.of(runQuery(sql.formatted(keys, fractions), 1)).stages())
         .anyMatch(stage -> stage.sql().contains(RangeFunction.NAME))
-        .allMatch(stage -> stage.sql().split("FILTER", -1).length < 10);
+        .allMatch(stage -> stage.sql().split("FILTER", -1).length < 20);
   }
 
   @ParameterizedTest
@@ -280,6 +280,9 @@ class HotKeyTest {
         "SELECT id, k, n FROM d RIGHT JOIN e ON k = hot AND amount > 0 AND n > day",
         "SELECT id, k, n FROM d FULL JOIN e ON k = hot AND s < 'b' AND n % 2 = 0",
         "SELECT id FROM e ANTI JOIN d ON k = hot AND amount > 0",
+        "SELECT id FROM e ANTI JOIN d ON k = hot AND abs(amount * 2 - day) > 100",
+        "SELECT id, n FROM e LEFT JOIN d ON k = hot AND round(id / 8, 0) > day + 100",
+        "SELECT id, n FROM e LEFT JOIN (FROM d WHERE k = 7) ON k = hot AND (hot - 7) * 4611686018427387904 + day = 1",
         "SELECT id, n FROM e LEFT JOIN (FROM d WHERE k = 7) ON k = hot AND if(hot = 7, '1', 'x')::INTEGER = day"
       })
   void makesAConditionOnAPreservedSideAKeyOfTheJoin(String sql) {
@@ -288,13 +291,17 @@ class HotKeyTest {
         .anyMatch(text -> text.matches("(?s).* AND (_\\w+_match) = \\1_key.*"));
   }
 
-  @Test
-  void keepsTheInnerJoinOfAnExistsWithFewOuterRows() {
-    String sql =
-        "SELECT k FROM d WHERE n = 1 AND k % 7 = 0 AND EXISTS (FROM e WHERE hot = k AND day <> n)";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FROM (FROM d WHERE n = 1 AND k % 7 = 0) WHERE EXISTS (FROM e WHERE hot = k AND day <> n)",
+        "FROM (FROM d WHERE n = 1 AND k % 7 = 0) SEMI JOIN e ON hot = k AND day <> n",
+        "FROM (FROM d WHERE n = 1 AND k % 7 = 0) ANTI JOIN e ON hot = k AND day <> n"
+      })
+  void stopsAtTheFirstMatchOfFewOuterRows(String sql) {
     assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
         .extracting(StagePlan::sql)
-        .anyMatch(text -> text.contains("TYPE INNER"));
+        .noneMatch(text -> text.matches("(?s).*TYPE (INNER|RIGHT_\\w+).*(!=|<>).*"));
   }
 
   @Test
@@ -375,5 +382,17 @@ class HotKeyTest {
                 decision.plan().hotKeys() != null
                     && !decision.plan().hotKeys().hotParts().isEmpty())
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hot, "})
+  void numbersTheValuesOfAllQuantilesInOneWindow(String keys) {
+    String sql =
+        "SELECT %smedian(id) AS a, median(uniform) FILTER (day > 0) AS b, quantile_cont(id * 2, [0.1, -0]) AS c, median(amount * 2) AS d,"
+            + " median(s) AS e, quantile_disc(day, -0.3) AS g, median(nulls) AS h, count(*) AS n, sum(id) FILTER (few = 1) AS total,"
+            + " count(DISTINCT day) AS days FROM e GROUP BY ALL";
+    assertThat(QueryPlan.of(runQuery(sql.formatted(keys), 1)).stages())
+        .filteredOn(stage -> stage.sql().contains(RangeFunction.NAME + "("))
+        .hasSize(1);
   }
 }

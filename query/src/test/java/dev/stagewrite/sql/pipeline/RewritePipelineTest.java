@@ -143,7 +143,13 @@ class RewritePipelineTest {
       coalesce(nullif(v = 'a', false), v::INTEGER IN (?))                   | 2 a     | 1
       (v = 'a' OR v::INTEGER IN (?)) IS NULL                                | null    | 1
       length(v) IN (?) OR TRY_CAST(lower(v) AS INTEGER) IN (?)              | 2       | 2
-      CASE WHEN v IN (SELECT '2') THEN v::INTEGER IN (?) END                | 2       | 0
+      CASE WHEN v IN (SELECT '2') THEN v::INTEGER IN (?) END                | 2       | 1
+      v IN (SELECT 'a') OR v::INTEGER NOT IN (?)                            | 1 a     | 1
+      v IN (SELECT 'a') OR (v::INTEGER IN (?)) IS NULL                      | a null  | 1
+      least(length(v) + ascii(v) IN (?), v <> '1')                          | 2 a     | 0
+      least(length(v) * 2 IN (?), v <> '1', v IS NOT NULL)                  | 2 a     | 1
+      least((length(v) * 4.10) / 0.05 IN (?), v = '1', v IS NOT NULL)       | 1       | 1
+      least(CAST(length(v) * 1.5 / 1 AS INTEGER) IN (?), v IS NOT NULL)     | 1 2 a   | 1
       """)
   void shortensConditionalInLists(String condition, String expectedValues, int expectedListCount) {
     String items =
@@ -254,5 +260,18 @@ class RewritePipelineTest {
     RewriteRule rule = new RewriteRule("faulty", context -> context.withSql(newSql));
     assertThatThrownBy(() -> rule.rewriteQuery(analyzeSql("SELECT id FROM t")))
         .hasMessageContaining("'faulty'");
+  }
+
+  @Test
+  void shortenedInListFailsForARowThatReachesIt() {
+    String items =
+        IntStream.range(2, 1200).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+    String sql =
+        rewriteSql(
+            "FROM (VALUES ('1'), ('a')) x(v) WHERE v IN (SELECT '1') OR v::INTEGER IN (%s)"
+                .formatted(items));
+
+    assertThat(sql).contains("json_each");
+    assertThatThrownBy(() -> queryRows(sql)).hasMessageContaining("Could not convert string 'a'");
   }
 }

@@ -1,5 +1,6 @@
 package dev.stagewrite.sql.analysis;
 
+import dev.stagewrite.engine.fraction.FractionFunction;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Between;
@@ -15,6 +16,9 @@ import dev.stagewrite.sql.syntax.SqlNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides whether a row's values can make an expression fail. An unlisted function can fail. */
 public final class ExpressionFailures {
@@ -32,25 +36,49 @@ public final class ExpressionFailures {
           "left right substr substring split_part regexp_matches regexp_full_match regexp_extract regexp_replace"
               .split(" ", -1));
 
+  /** The functions that fail only at the limits of a type, which few rows of real data reach. */
+  private static final Set<String> OVERFLOWING_FUNCTIONS =
+      Stream.concat(
+              Stream.of("+ - * / abs round floor ceil date_trunc date_diff".split(" ", -1)),
+              Stream.of(FractionFunction.values()).map(FractionFunction::getSqlName))
+          .collect(Collectors.toSet());
+
   private ExpressionFailures() {}
 
   /** Returns whether {@code expression} can fail for some rows. Implicit casts are not examined. */
   public static boolean canFail(SqlExpression expression) {
-    return canFailOutsideCasts(expression)
-        || expression.hasNode(Cast.class, cast -> !cast.isTry() && Expressions.readsColumn(cast));
+    return hasFailingNode(expression, ExpressionFailures::isTotal) || hasFailingCast(expression);
   }
 
-  /** Returns whether {@code expression} can fail for a row for which all its casts succeed. */
-  public static boolean canFailOutsideCasts(SqlExpression expression) {
-    return hasFailingNode(expression);
+  /** Returns whether {@code expression} has a cast that a row's values can make fail. */
+  public static boolean hasFailingCast(SqlExpression expression) {
+    return expression.hasNode(Cast.class, cast -> !cast.isTry() && Expressions.readsColumn(cast));
   }
 
-  private static boolean hasFailingNode(SqlNode node) {
+  /**
+   * Returns whether {@code expression} can fail for a row without an overflow, for which all its
+   * casts succeed. If not, TRY rarely throws its exception, which takes microseconds for each row.
+   */
+  public static boolean canFailOutsideCastsAndOverflows(SqlExpression expression) {
+    return hasFailingNode(
+        expression,
+        node ->
+            isTotal(node)
+                || (node instanceof Call call
+                    && (OVERFLOWING_FUNCTIONS.contains(call.getName())
+                        || (call.isCall("//") && hasNonzeroDivisor(call)))));
+  }
+
+  private static boolean hasFailingNode(SqlNode node, Predicate<SqlNode> isSafe) {
     Optional<Cast> cast = findEquivalentCast(node);
     return cast.isPresent()
-        ? hasFailingNode(cast.get())
-        : !(node instanceof Cast || isTotal(node))
-            || node.listChildren().stream().anyMatch(ExpressionFailures::hasFailingNode);
+        ? hasFailingNode(cast.get(), isSafe)
+        : !(node instanceof Cast || isSafe.test(node))
+            || node.listChildren().stream().anyMatch(child -> hasFailingNode(child, isSafe));
+  }
+
+  private static boolean hasNonzeroDivisor(Call call) {
+    return call.listOperands().stream().skip(1).allMatch(ExpressionFailures::isNonzeroLiteral);
   }
 
   /**
@@ -82,7 +110,7 @@ public final class ExpressionFailures {
 
   private static boolean isTotal(SqlNode node) {
     if (node instanceof Call call && call.isCall("%")) {
-      return call.listOperands().stream().skip(1).allMatch(ExpressionFailures::isNonzeroLiteral);
+      return hasNonzeroDivisor(call);
     }
     if (node instanceof Call call) {
       return TOTAL_FUNCTIONS.contains(call.getName())

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -61,7 +62,10 @@ public final class LongInLists {
     if (!context.hasNode(Operation.class, LongInLists::isLongList)) {
       return context;
     }
+    QueryEditor editor = new QueryEditor(context);
     IdentityHashMap<SqlExpression, List<Guard>> guardsByList = new IdentityHashMap<>();
+    IdentityHashMap<SqlExpression, Function<Operation, SqlExpression>> rewriters =
+        new IdentityHashMap<>();
     for (SqlExpression condition :
         context.findNodes(Select.class).stream()
             .flatMap(select -> Stream.ofNullable(select.where()))
@@ -72,14 +76,15 @@ public final class LongInLists {
       for (Operation list : condition.findNodes(Operation.class)) {
         if (isLongList(list) && !ExpressionFailures.canFail(list.operands().get(0))) {
           guardsByList.putIfAbsent(list, List.of());
+        } else if (isLongList(list) && canDeferFailure(list.operands().get(0))) {
+          rewriters.put(list, node -> deferFailure(editor, node));
         }
       }
     }
-
-    QueryEditor editor = new QueryEditor(context);
+    guardsByList.forEach(
+        (list, guards) -> rewriters.put(list, node -> rewriteList(editor, node, guards)));
     AnalysisContext result =
-        editor.rewriteEntries(
-            guardsByList, (list, guards) -> rewriteList(editor, (Operation) list, guards));
+        editor.rewriteEntries(rewriters, (list, rewriter) -> rewriter.apply((Operation) list));
     // A list can be in a lambda, or its literals can need a cast that only literals get.
     return result.getColumns().isEmpty() ? context : result;
   }
@@ -129,6 +134,32 @@ public final class LongInLists {
         }
       }
     }
+  }
+
+  /** TRY is slow for a row that fails, so a cast must be outermost, where TRY_CAST replaces it. */
+  private static boolean canDeferFailure(SqlExpression operand) {
+    SqlExpression value = operand instanceof Cast cast ? cast.operand() : operand;
+    return !ExpressionFailures.canFailOutsideCastsAndOverflows(value)
+        && !ExpressionFailures.hasFailingCast(value);
+  }
+
+  /**
+   * Searches the list for an operand that is NULL where it fails. Only then is the operand
+   * evaluated again, in the list's position, where it fails for the rows that reach it.
+   */
+  private static SqlExpression deferFailure(QueryEditor editor, Operation list) {
+    SqlExpression operand = list.operands().get(0);
+    List<SqlExpression> operands = new ArrayList<>(list.operands());
+    operands.set(
+        0,
+        operand instanceof Cast cast
+            ? new Cast(editor.createExpression("TRY($1)", cast.operand()), cast.type(), true)
+            : editor.createExpression("TRY($1)", operand));
+    return editor.createExpression(
+        "coalesce($1, $2 = $3)",
+        rewriteList(editor, new Operation(list.type(), operands), List.of()),
+        operand,
+        operands.get(1));
   }
 
   private static Optional<Case> findCase(SqlExpression expression) {

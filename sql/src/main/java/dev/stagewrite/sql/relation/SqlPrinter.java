@@ -195,7 +195,8 @@ public final class SqlPrinter {
 
   /**
    * Returns the conditions on one side of a hash join that DuckDB cannot apply to its input. It
-   * omits those that can fail outside a cast, because TRY throws an exception for each failing row.
+   * omits those that can often fail outside a cast, because TRY throws an exception for each
+   * failing row.
    */
   private static List<String> listPreservedSideConditions(Join join, boolean isLeft) {
     if (join.isAsOf()
@@ -209,7 +210,7 @@ public final class SqlPrinter {
             condition ->
                 condition
                         .findTree(SqlExpression.class)
-                        .filter(tree -> !ExpressionFailures.canFailOutsideCasts(tree))
+                        .filter(tree -> !ExpressionFailures.canFailOutsideCastsAndOverflows(tree))
                         .isPresent()
                     && !condition.getColumns().isEmpty()
                     && join.getInput(isLeft).listColumns().containsAll(condition.getColumns()))

@@ -75,13 +75,14 @@ class ExpressionFailuresTest {
   @ValueSource(strings = {"make_timestamp($x)", "epoch_us($x)", "$x % 0"})
   void recognizesCallThatCanFail(String call) {
     assertThat(listTypedCalls(call)).anyMatch(typedCall -> !canEvaluate(typedCall, "true"));
-    assertThat(ExpressionFailures.canFailOutsideCasts(parseExpression(call))).isTrue();
+    assertThat(ExpressionFailures.canFailOutsideCastsAndOverflows(parseExpression(call))).isTrue();
   }
 
   @Test
   void localTimeFailsOnlyIfItsCastFails() {
     assertThat(ExpressionFailures.canFail(parseExpression(LOCAL_TIME_SQL))).isTrue();
-    assertThat(ExpressionFailures.canFailOutsideCasts(parseExpression(LOCAL_TIME_SQL))).isFalse();
+    assertThat(ExpressionFailures.canFailOutsideCastsAndOverflows(parseExpression(LOCAL_TIME_SQL)))
+        .isFalse();
     for (String column : List.of("date", "timestamp", "timestamp_tz", "timestamp_ns")) {
       String condition = bindColumn("TRY($x::TIMESTAMP) IS NOT NULL", column);
       assertThat(canEvaluate(bindColumn(LOCAL_TIME_SQL, column), condition)).as(column).isTrue();
