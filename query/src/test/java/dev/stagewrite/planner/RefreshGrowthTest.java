@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Neither a refresh nor its planning may be of a worse order than the full run. */
 class RefreshGrowthTest extends RefreshTestBase {
@@ -104,5 +106,30 @@ class RefreshGrowthTest extends RefreshTestBase {
     RefreshReport report = refreshAndCompare(request);
 
     assertThat(report.reason()).contains("ROLLUP").doesNotContain("tied");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b.amount, FULL", "a.amount, INCREMENTAL"})
+  void runsInFullIfItWouldPairTheVersionsOfTwoDeduplicatedSides(
+      String partitionKey, RefreshReport.Method method) {
+    String rows =
+        "SELECT range AS id, range // 10 AS customer, range AS amount, range AS version, md5(range::VARCHAR) AS note FROM range(%s, %s)";
+    IntStream.range(0, 12)
+        .forEach(day -> appendRows("events", rows.formatted(1000 * day, 1000 * day + 1000)));
+    QueryRequest request =
+        createRefresh(
+            """
+            SELECT a.id, count(b.note) OVER (PARTITION BY %s) AS total
+            FROM (FROM events QUALIFY rank() OVER (PARTITION BY customer ORDER BY version) = 1) a
+            JOIN (FROM events QUALIFY rank() OVER (PARTITION BY customer ORDER BY version DESC) = 1) b USING (customer)"""
+                .formatted(partitionKey),
+            "events");
+    runRequest(request);
+    appendRows("events", rows.formatted(12_000, 12_010));
+
+    Job job = runRequest(request);
+
+    assertThat(getReport(job).method()).as(getReport(job).reason()).isEqualTo(method);
+    fixture.assertSameRows(job.getTable(), request.sql());
   }
 }

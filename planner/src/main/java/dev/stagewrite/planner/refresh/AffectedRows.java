@@ -189,6 +189,7 @@ final class AffectedRows {
 
   /** The skeletons have only current rows, so a pair of removed rows needs a term of its own. */
   private List<Operator> listPairTerms(Join join, List<JoinKey> keys, List<String> columns) {
+    skeletons.getExtraPairs().examineJoin(join, keys, columns);
     Map<Boolean, Operator> affected = new TreeMap<>();
     for (boolean isLeft : List.of(true, false)) {
       findAffected(join.getInput(isLeft), Skeletons.listSideColumns(join, isLeft, columns, keys))

@@ -31,6 +31,7 @@ final class Skeletons {
   private final ColumnTypes types;
   private final boolean isUtc;
   private final PlanningBudget budget = new PlanningBudget();
+  private final ExtraPairs extraPairs = new ExtraPairs();
   private final IdentityHashMap<Operator, Set<String>> traceableColumns = new IdentityHashMap<>();
 
   Skeletons(ColumnTypes types, boolean isUtc) {
@@ -40,6 +41,10 @@ final class Skeletons {
 
   PlanningBudget getBudget() {
     return budget;
+  }
+
+  ExtraPairs getExtraPairs() {
+    return extraPairs;
   }
 
   boolean isTraceable(Operator operator, String column) {
@@ -129,6 +134,7 @@ final class Skeletons {
       return buildSkeleton(join.getInput(onlySide.get()), columns);
     }
     List<JoinKey> keys = requireKeys(join);
+    extraPairs.examineJoin(join, keys, columns);
     Operator left = buildSideSkeleton(join, true, columns, keys);
     Operator right = buildSideSkeleton(join, false, columns, keys);
     List<Operator> terms =
