@@ -11,8 +11,10 @@
 - **Second fix:** That exception made an `EXISTS` of 2% of 10 million rows quadratic, so it is gone. A semi or anti join with a condition now always builds the side that it
   does not return, also where DuckDB had swapped the sides. The job's key filter removes the rows that the few outer keys cannot match.
   Cost: TPC-H 21 at scale factor 2 has four more stages. It took 5.3 to 5.6 CPU seconds, against 5.3 to 6.2; its elapsed time, 2.1 to 2.3 s against 1.5 to 1.8 s, was measured under other load, without alternation.
-- **Still open:** With other conditions and a key that is hot on both sides, every batch builds a table of the whole right side. 22 million such rows did not fit.
-- **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `stopsAtTheFirstMatchOfFewOuterRows`.
+- **Third fix:** With other conditions and a key that is hot on both sides, every batch built a table of one whole side. A plain plan is linear there only if most rows match early. So the left rows
+  are first matched with one in 1,024 right rows, chosen by a hash, and only the unmatched ones with all. An anti join on two inequalities of 25 million rows, 45% in one key, took 13.5 CPU seconds in place of 43.4 (one run each; plain DuckDB, 6.1 and 7.5).
+  Cost: two more exchanges of the hot rows' sample and remainder. An inner or outer join of such a key still builds one whole side in every batch.
+- **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `stopsAtTheFirstMatchOfFewOuterRows`, `matchesASampleBeforeAllRowsOfAKeyThatIsHotOnBothSides`.
 
 Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.
 

@@ -1,7 +1,7 @@
 -- semi_join
 SELECT a.id FROM events a SEMI JOIN events b ON b.customer = a.customer AND b.depot <> a.depot
 -- anti_join
-SELECT a.id FROM events a ANTI JOIN events b ON b.customer = a.customer AND b.depot <> a.depot AND b.day_count <> a.day_count
+SELECT a.id FROM events a ANTI JOIN events b ON b.customer = a.customer AND b.id <> a.id AND b.amount <> a.amount
 -- range_semi_join
 SELECT id FROM events SEMI JOIN (SELECT range AS band, range * 500 AS low, range * 500 + 250 AS high FROM range(200))
 ON amount >= low AND amount < high AND id + band >= 0

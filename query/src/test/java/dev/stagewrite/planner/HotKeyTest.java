@@ -395,4 +395,14 @@ class HotKeyTest {
         .filteredOn(stage -> stage.sql().contains(RangeFunction.NAME + "("))
         .hasSize(1);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SEMI", "ANTI"})
+  void matchesASampleBeforeAllRowsOfAKeyThatIsHotOnBothSides(String type) {
+    String sql =
+        "SELECT a.id, a.f::VARCHAR AS f FROM e a %s JOIN (SELECT hot, id * 8 + unnest(range(8)) AS n, day FROM e) b"
+            + " ON a.hot = b.hot AND b.n > a.id * 9 AND b.day <> a.day";
+    assertThat(listHotStages(runQuery(sql.formatted(type), 1)))
+        .anyMatch(stage -> stage.plan().sql().matches("(?s).*hash\\([^()]*\\) % 1024 = 0.*"));
+  }
 }
