@@ -63,3 +63,10 @@ were deleted. Commit ca04d692 has the code.
 We suspected the extra grouping key, and the cause was its type. A file's constant reaches the scan as text, so an integer chunk id was cast for each row, and
 the scan could not aggregate. Renaming a derived scan also dropped its fast paths. Keeping them changed nothing by itself: `top_customers` took 183% to 231% and
 `quality_summary` 161% to 204%. With a text id they take 99% to 122% and 100% to 101%.
+
+## Late rows and a chain of tables
+
+A report said that the rule chose full runs for seven of eight tables on a night with 0.3% new rows and a few late ones, and suspected that it ignores the table's rewrite. It does count that, on both sides.
+A chain of four copy-on-write tables over 3 million events showed the same choice. The first table was refreshed, but five late rows lay in all five of its files, so it rewrote them. Its reader then had
+every row both removed and added. For that reader, `--incremental=required` took 18 CPU seconds, against 11 for the full run that the rule chose (one run each, with the JVM's start), and wrote the same 69 MB.
+So the rule was not changed. A cheaper chain needs the changed rows of a rewritten file, which the stored keys above gave without a clear gain.

@@ -12,5 +12,6 @@
   (`recursive_cte_tables.empty()` in `plan_comparison_join.cpp`). `EXISTS` gets the same merge join. A rewrite needs numbered left rows and no CTE.
 - **Fix for local queries:** `RangeJoinGuard.rewriteSql` gives `query`, local checks and `verify --rerun` the same two forms, as subqueries, for a
   `SEMI JOIN` or `ANTI JOIN` of two tables whose physical plan has the faulty operator. `RangeJoinTest.localQueryFindsTheMatchesWithAnotherJoin`
-  timed out without it, at a ninth of its size. An undivided job, a side that is itself a join, and a query with a materialized CTE or a correlated
+  timed out without it, at a ninth of its size. If the left side is a join, `SemiJoinPushdown` first moves the semi-join to the one table that it reads
+  (`localJoinMovesToTheOneTableThatItReads`). An undivided job, a condition on two joined tables, and a query with a CTE or a correlated
   subquery can still be quadratic.

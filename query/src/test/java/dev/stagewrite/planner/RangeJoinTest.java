@@ -3,12 +3,17 @@ package dev.stagewrite.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.engine.Engine;
 import dev.stagewrite.plan.QueryPlan;
+import dev.stagewrite.sql.guard.RangeJoinGuard;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Semi-joins and anti-joins on an overlap of ranges and further predicates, in any spelling. */
@@ -94,5 +99,28 @@ class RangeJoinTest extends GuardedQueryTestBase {
     QueryPlan plan = QueryPlan.of(fixture.openJob(fixture.createRequest(sql)));
     QueryFixture.assertDivided(plan);
     assertThat(plan.stages()).noneMatch(stage -> stage.sql().contains(type));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "t JOIN range(3000) r(n) ON n = id, SEMI, id, true",
+    "range(3000) r(n) JOIN t ON n = id, ANTI, id, true",
+    "t LEFT JOIN range(1000) r(n) ON n = id, ANTI, t.id, true",
+    "range(4000) r(n) LEFT JOIN t ON n = id, ANTI, id, false",
+    "t JOIN range(3000) r(n) ON n = id, SEMI, n, false"
+  })
+  void localJoinMovesToTheOneTableThatItReads(
+      String tables, String type, String column, boolean isReplaced, @TempDir Path directory) {
+    try (Engine engine = new Engine(directory, 1)) {
+      engine.execute("CREATE TABLE t AS SELECT range AS id, range * 10 AS grams FROM range(3000)");
+      String sql =
+          ("SELECT concat_ws(' ', count(*), sum(id), sum(n)) FROM %s %s JOIN (SELECT range AS band, range * 20 AS low, low + 25 AS high FROM range(1000))"
+                  + " ON grams >= low AND grams < high AND (%s + band) %% 3 = 0")
+              .formatted(tables, type, column);
+      String rewritten = RangeJoinGuard.rewriteSql(engine, sql);
+      assertThat(!rewritten.contains(type)).as(rewritten).isEqualTo(isReplaced);
+      engine.setNestedLoopThreshold(Long.MAX_VALUE);
+      assertThat(engine.queryConstant(rewritten)).isEqualTo(engine.queryConstant(sql));
+    }
   }
 }

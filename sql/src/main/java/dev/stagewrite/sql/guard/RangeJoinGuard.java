@@ -59,7 +59,8 @@ public final class RangeJoinGuard {
     if (faultyCount == 0) {
       return sql;
     }
-    AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
+    AnalysisContext context =
+        SemiJoinPushdown.rewriteQuery(new AnalysisContext(engine, sql, Map.of()));
     QueryEditor editor = new QueryEditor(context);
     Deque<FromItem> targets = new ArrayDeque<>();
     String result = sql;
