@@ -6,7 +6,7 @@
 
 **Cause.** `OriginTracer` took every function outside a short list for a computation, and did not enter lambdas.
 
-**Fix.** It follows the body of a transform or filter, and the functions that slice, concatenate, sort or select from a list, extend a struct, or read a map's values.
-`list_zip`, `list_reduce`, `map_concat`, `map_entries` and `map_from_entries` still count as computations.
+**Fix.** It follows the body of a transform or filter, and the functions that slice, concatenate, sort or select from a list, extend a struct, or convert between maps and lists.
+`list_reduce` and `invoke` count as computations. Taking every unknown function for a selection was rejected: retyping needs the field from which each part comes, and `abs` or `round` also return their operand's type.
 
 **Test.** `InferredTypeTest.valueStaysStoredThroughNestedFunction` and `lambdaComputesValueFromNumbers`.

@@ -130,6 +130,9 @@ class InferredTypeTest extends AssignmentTestBase {
         "struct_update({'w': 1}, w := s.v).w",
         "struct_concat({'w': 1}, s).v",
         "map_values(MAP {'k': s.v})[1]",
+        "list_zip([1], items)[1][2].v",
+        "map_entries(map_concat(MAP {'k': s.v}, MAP {'j': s.v}))[1].value",
+        "map_from_entries([('k', s.v)])['k']",
         "try(s.v)"
       })
   void valueStaysStoredThroughNestedFunction(String value) throws IOException {

@@ -315,11 +315,14 @@ final class OriginTracer {
     if (!type.hasId("LIST", "ARRAY", "MAP")) {
       return Optional.empty();
     }
-    if (call.isCall("\\|\\||(list|array)_(con)?cat")) {
+    if (call.isCall("\\|\\||(list|array|map)_(con)?cat")) {
       return Optional.of(
           nestInField(
               compareValues(operands.stream().map(list -> extractElement(list, type)).toList()),
               Origin.ELEMENT));
+    }
+    if (call.isCall("(list|array)_zip|map_(from_)?entries")) {
+      return Optional.of(nestInField(traceEntries(call, operands), Origin.ELEMENT));
     }
     boolean isSelection =
         call.isCall("((list|array)_)?aggr(egate)?")
@@ -346,6 +349,36 @@ final class OriginTracer {
         call.type().children().isEmpty()
             ? describeComputed(call)
             : nestInField(elements, Origin.ELEMENT));
+  }
+
+  /** Returns the origins of an element of {@code call}, which builds or reads a list of structs. */
+  private Set<Origin> traceEntries(BoundExpression call, List<Set<Origin>> operands) {
+    Set<Origin> elements = extractElement(operands.get(0), call.getOperand(0).type());
+    if (call.isCall("map_entries")) {
+      return nestInField(elements, "value");
+    }
+    if (call.isCall("map_from_entries")) {
+      BoundType entry = call.getOperand(0).type().children().get(0).type();
+      if (entry.children().size() != 2) {
+        return Set.of();
+      }
+      operandOrigins.addAll(
+          extractField(
+              elements, TupleFields.getChildName(entry, 0), entry.children().get(0).type()));
+      return extractField(
+          elements, TupleFields.getChildName(entry, 1), entry.children().get(1).type());
+    }
+    Set<Origin> origins = new HashSet<>();
+    for (int index = 0; index < operands.size(); index++) {
+      BoundType list = call.getOperand(index).type();
+      if (!list.children().isEmpty()) {
+        origins.addAll(
+            nestInField(
+                extractElement(operands.get(index), list),
+                TupleFields.getChildName(call.type().children().get(0).type(), index)));
+      }
+    }
+    return origins;
   }
 
   /** Each field comes from the last operand that has it, or that is named like it. */
