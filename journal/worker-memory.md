@@ -46,3 +46,13 @@ A script added up each worker's anonymous memory about twice a second. Each case
 | A merge stage of 16,394 tiny batches, forced by `size-scale`, with huge pages | **1,030** | 241 |
 
 The limit assumes a supervisor of 192 MiB. One that relays thousands of batches takes more, so the last case passed 1 GiB unnoticed. In a container, the kernel would have acted first.
+
+Two supervisors that relayed about 5,000 tiny batches each grew from 124 MiB, in one run:
+
+| Attempt | Result |
+|---|---|
+| Default options | 184 MiB, of which the heap had 82 |
+| Two full collections | 191 MiB: the parallel collector returned nothing |
+| Trimming the native heap afterwards | 181 MiB |
+| A young generation of 16 MiB | 166 MiB. Not adopted: it bounds nothing, and the engine processes inherit the supervisor's options |
+| Subtracting the supervisor's measured memory from the limit | Not built: it would kill an engine process for a few MiB, and fail jobs that now finish |
