@@ -7,6 +7,7 @@
   condition is evaluated once more for each row. A key that is hot on both sides still needs the memory for one of them in every batch.
 - **Second fix:** [Conditions that can fail](preserved-side-key-throws-for-each-row.md) were then excluded, which included all arithmetic. Arithmetic fails only on an overflow, which few rows have, so it is part of the key again.
   A row without a partner that does overflow costs about 9 microseconds. `sqrt`, `strptime` and `%` by a column can fail for many rows, and stay outside.
+  A first version included every exact function. A cast of a quotient whose divisor was 0 in 3% of a million rows then took 28 CPU seconds in place of 4.5, so those that fail for a divisor of 0 stay outside too.
 - **Test:** `HotKeyTest.makesAConditionOnAPreservedSideAKeyOfTheJoin`.
 
 Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.

@@ -405,4 +405,13 @@ class HotKeyTest {
     assertThat(listHotStages(runQuery(sql.formatted(type), 1)))
         .anyMatch(stage -> stage.plan().sql().matches("(?s).*hash\\([^()]*\\) % 1024 = 0.*"));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(amount / day)::INTEGER > 5", "floor(amount // day) > 5"})
+  void keyOfAPreservedSideOmitsConditionThatFailsForAZeroDivisor(String condition) {
+    String sql = "SELECT id, k FROM e LEFT JOIN (FROM d WHERE n > 0 AND k < 20) ON n = day AND ";
+    assertThat(QueryPlan.of(runQuery(sql + condition, 1)).stages())
+        .extracting(StagePlan::sql)
+        .noneMatch(text -> text.contains("_match"));
+  }
 }

@@ -1,6 +1,7 @@
 package dev.stagewrite.sql.analysis;
 
 import dev.stagewrite.engine.fraction.FractionFunction;
+import dev.stagewrite.engine.fraction.Opcode;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.Between;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides whether a row's values can make an expression fail. An unlisted function can fail. */
@@ -36,12 +36,12 @@ public final class ExpressionFailures {
           "left right substr substring split_part regexp_matches regexp_full_match regexp_extract regexp_replace"
               .split(" ", -1));
 
-  /** The functions that fail only at the limits of a type, which few rows of real data reach. */
+  /**
+   * The functions that fail only for rare rows: at the limits of a type, or for an interval divided
+   * by 0.
+   */
   private static final Set<String> OVERFLOWING_FUNCTIONS =
-      Stream.concat(
-              Stream.of("+ - * / abs round floor ceil date_trunc date_diff".split(" ", -1)),
-              Stream.of(FractionFunction.values()).map(FractionFunction::getSqlName))
-          .collect(Collectors.toSet());
+      Set.of("+ - * / abs round floor ceil date_trunc date_diff".split(" ", -1));
 
   private ExpressionFailures() {}
 
@@ -66,6 +66,7 @@ public final class ExpressionFailures {
             isTotal(node)
                 || (node instanceof Call call
                     && (OVERFLOWING_FUNCTIONS.contains(call.getName())
+                        || acceptsZeroDivisors(call)
                         || (call.isCall("//") && hasNonzeroDivisor(call)))));
   }
 
@@ -75,6 +76,18 @@ public final class ExpressionFailures {
         ? hasFailingNode(cast.get(), isSafe)
         : !(node instanceof Cast || isSafe.test(node))
             || node.listChildren().stream().anyMatch(child -> hasFailingNode(child, isSafe));
+  }
+
+  /**
+   * Returns whether {@code call} is exact arithmetic without a cast to an integer or a {@code //}.
+   */
+  private static boolean acceptsZeroDivisors(Call call) {
+    return Stream.of(
+                FractionFunction.DOUBLE, FractionFunction.FRACTION, FractionFunction.TRY_INTEGER)
+            .anyMatch(function -> call.hasName(function.getSqlName()))
+        && !call.getOperand(0)
+            .hasNode(
+                Literal.class, program -> program.text().contains(Opcode.STRICT_DIVIDE.name()));
   }
 
   private static boolean hasNonzeroDivisor(Call call) {
