@@ -101,4 +101,5 @@ No job times out, but the benchmark still exits 1.
 - **Joins take up to 2.9 times the plain plan's CPU time.** The job writes and reads an exchange, and fetches and uploads its files, where DuckDB joins in one process. We did not profile the shares.
 - **A hot quantile takes 2.1 to 3.7 times as long.** It sorts all values of the key, where DuckDB selects. Counting the rows of each range first would save that sort; it is not built.
 - **A hot running sum of quotients takes 2.7 times as long.** It is exact, and has five window sums where the plain plan has one in floating point.
-- **The growth above 12 times is probably a step.** The small input needs no plan for hot keys, and often no exchange, so the two sizes run different plans. `--rows 5000000` would compare like with like, and was not run.
+- **The growth above 12 times is probably a step.** The small input needs no plan for hot keys, and often no exchange, so the two sizes run different plans. With `--rows 5000000` and a hot key, `anti_join` grew 6 times,
+  `percentiles` 7 times, and `computed_outer_join`, whose result grows faster than its input, 13 times (the plain plan, 74 times). The others were not run at that size.
