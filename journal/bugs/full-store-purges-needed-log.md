@@ -9,3 +9,6 @@ snapshot, which did not fit on its disk.
 every 64 MiB of log, frees that space. A node that misses a regular snapshot can still need space for a whole one.
 
 **Test.** `SpaceReclaimerTest`.
+
+**Still open: `full_store_frees_few_small_objects`.** A compaction needs space for all remaining values, because the snapshot links the old files. Compacting one key range at a time was considered, and not built:
+the deletes are in a level-0 file that spans all keys, so RocksDB rewrites the whole base level with it. One compaction at a time for each node would only triple the limit.

@@ -17,12 +17,16 @@ Reads are confirmed over the Raft port, with one request in progress for each fo
 | The leader resigns when its own event loops are late | It cannot tell whether its followers are any better, and it needs CPU time to resign. Not built |
 | An absolute limit on the latency | Equally overloaded members would elect each other in turn. Not built |
 | A limit of 200 ms, in consecutive windows | Missed a leader that was stopped for 200 of every 208 ms |
+| Confirmations from the leader's Raft thread | Two more thread switches. One client read 424 to 690 small objects a second, against 544 to 1,323 before, on a loaded machine. They now start on the group's event loop |
 | 100 ms, and a normal window only halves the count | Chosen |
 
 **Reproduction.** Five nodes served 32 threads of conditional writes and reads. The event loops of one node then ran at nice 19 beside three busy loops. Its followers replaced it once, and it took its group back.
 Goodput fell from about 500 operations a second to under 3 for 18 s. With the fix it stayed a follower, and goodput did not fall. Each ran once, on a loaded machine.
+A leader that was stopped for 350 of every 410 ms kept its group for all 45 s before the fix, and for 6 s after it. It took the group back once, for 8 s.
+No follower reported a slow leader while all five nodes were stopped for 200 of every 208 ms; late heartbeats caused eight elections in that run's last seconds.
 Four rows of [the overload table](../store-overload.md#the-overload-table), whose links are saturated, had no election at 50 times their load.
 
 **Tests.** `SlowDataPortTest`, `LatencyMonitorTest`, `TermConfirmerTest`.
 
 **What remains.** If the leader and one follower are both slow, the leader stays. The third member cannot tell that from its own slow link.
+A burst still delays a lease: with 3,200 threads in `store-overload`, the longest renewal took 4.9, 6.1 and 11.5 s before, and 5.2, 6.3 and 8.5 s after. The renewal shares its event loops and the accept queue with the transfers.

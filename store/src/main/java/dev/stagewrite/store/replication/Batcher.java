@@ -3,10 +3,8 @@ package dev.stagewrite.store.replication;
 import dev.stagewrite.store.backend.Failures;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.Vertx;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -67,9 +65,7 @@ final class Batcher<Q, R> {
     queuedWeight.addAndGet(weight);
     (isUrgent ? urgentQueue : queue).add(new Pending<>(request, weight, isAbandoned, result));
     scheduleBatch();
-    return Future.fromCompletionStage(
-        result,
-        Objects.requireNonNullElseGet(Vertx.currentContext(), context.owner()::getOrCreateContext));
+    return Future.fromCompletionStage(result, context.owner().getOrCreateContext());
   }
 
   /** Returns how long the full batches that are waiting will take. May be called on any thread. */

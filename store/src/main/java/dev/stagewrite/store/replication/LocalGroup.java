@@ -50,7 +50,8 @@ final class LocalGroup implements AutoCloseable {
       BodyEnvironment environment,
       int groupIndex,
       Context context,
-      PeerClient client)
+      PeerClient client,
+      PeerClient raftPortClient)
       throws IOException {
     this.environment = environment;
     this.groupIndex = groupIndex;
@@ -71,9 +72,9 @@ final class LocalGroup implements AutoCloseable {
             ? null
             : new TermConfirmer(
                 TimeSource.of(environment.vertx()),
-                replicaEnvironment.raftContext(),
+                context,
                 followers,
-                follower -> requestTerm(replicaEnvironment.raftClient(), follower));
+                follower -> requestTerm(raftPortClient, follower));
   }
 
   private Future<Long> requestTerm(PeerClient client, int member) {

@@ -173,7 +173,14 @@ public final class ReplicatedStore implements KeyValueStore {
       PeerClient client = clients.get(groupIndex % contexts.size());
       LocalGroup local = null;
       if (topology.getLocalGroups().contains(groupIndex)) {
-        local = new LocalGroup(replicaEnvironment, bodyEnvironment, groupIndex, context, client);
+        local =
+            new LocalGroup(
+                replicaEnvironment,
+                bodyEnvironment,
+                groupIndex,
+                context,
+                client,
+                new PeerClient(vertx, topology, authenticator, PeerPort.RAFT));
         localGroups.put(groupIndex, local);
         local.startGroup();
       }

@@ -24,10 +24,10 @@ final class TermConfirmer {
   /** Each maps a leader's term to whether the follower has no later one. */
   private final Map<Integer, Batcher<Long, Boolean>> batchersByFollower = new HashMap<>();
 
-  /** {@code requestTerm} runs on {@code raftContext}. */
+  /** {@code requestTerm} runs on {@code context}. */
   TermConfirmer(
       TimeSource time,
-      Context raftContext,
+      Context context,
       List<Integer> followers,
       IntFunction<Future<Long>> requestTerm) {
     caller = new HedgedCaller(time, followers, HEDGE_DELAY_MILLIS);
@@ -35,7 +35,7 @@ final class TermConfirmer {
       batchersByFollower.put(
           follower,
           new Batcher<>(
-              raftContext,
+              context,
               time::getMillis,
               term -> 0,
               1,
