@@ -3,6 +3,7 @@
 - **Found by:** an independent tester (a model) of the clients.
 - **Symptom:** A `pre_hook` deleted the day that the model appended under a `job_id`. A second run exited 0, and left the day empty.
 - **Cause:** The hooks ran before the id was looked up.
-- **Fix:** A published id skips its pre-hooks. Its SQL is still compared, so a repetition fails if it needs a table that only a pre-hook creates.
-- **Option:** Skipping only the hooks that name the table fails, because a macro in a hook can run statements while it is rendered.
-- **Test:** `test_published_job_id_skips_its_pre_hook`.
+- **Fix:** Every write is staged before it commits. If a pre-hook's staged write is to the model's table, the adapter looks up the id then, and aborts the write if the id is published.
+  An append that commits after that lookup is later than the write's plan, so the write cannot delete its rows.
+- **What failed:** Skipping all pre-hooks of a published id. Another tester found that a model then lacked a table that its hook creates, and that an overlapping retry still lost the day.
+- **Test:** `test_pre_hook_deletes_no_rows_of_a_published_job_id`.

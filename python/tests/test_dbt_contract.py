@@ -1,6 +1,7 @@
 """A setting of dbt is obeyed or refused, and a model is all or nothing. bin/test-dbt runs it."""
 
 import json
+import re
 import signal
 import threading
 from contextlib import contextmanager
@@ -66,7 +67,7 @@ def block_commit(
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            if b'"' + sql_prefix in body and (
+            if re.search(rb'"(\\n| )*' + sql_prefix, body) and (
                 should_block_staging or b"shouldOnlyStage" not in body
             ):
                 is_blocked.set()
@@ -537,20 +538,28 @@ def test_full_refresh_through_another_model_is_no_single_job(
     assert project.read_rows("m_days") == [(1,), (2,)]
 
 
-def test_published_job_id_skips_its_pre_hook(project):
-    hook = "{% if is_incremental() %} DELETE FROM {{ this }} WHERE day = '{{ var('day') }}' {% endif %}"
+def test_pre_hook_deletes_no_rows_of_a_published_job_id(cluster, project):
+    staged = f"{project.schema}.staged"
+    hooks = [
+        "{% if is_incremental() %} DELETE FROM {{ this }} WHERE day = '{{ var('day') }}' {% endif %}",
+        f"CREATE OR REPLACE TABLE {staged} AS SELECT '{{{{ var('day') }}}}' AS day",
+    ]
+    options = f"pre_hook={json.dumps(hooks)}, post_hook='DROP TABLE {staged}'"
     write_incremental(
-        project,
-        "days",
-        f"job_id=var('day'), pre_hook={json.dumps(hook)}",
-        "SELECT '{{ var('day') }}' AS day",
+        project, "days", f"job_id=var('day'), {options}", f"FROM {staged}"
     )
-    project.run_dbt("run --select days", "1")
+    command = "run --select days"
+    project.run_dbt(command, "1")
     project.run_sql(f"INSERT INTO {project.schema}.days VALUES ('2')")
 
-    for day in ("2", "2", "1"):
-        project.run_dbt("run --select days", day)
+    with block_commit(
+        cluster, project, command, "2", b"DELETE FROM", should_block_staging=True
+    ) as overtaken_process:
+        project.run_dbt(command, "2")
+    output, _ = overtaken_process.communicate(timeout=60)
+    project.run_dbt(command, "1")
 
+    assert overtaken_process.returncode == 0, output
     assert project.read_rows("days") == [("1",), ("2",)]
 
 

@@ -208,9 +208,7 @@ class StagewriteAdapter(SQLAdapter):
         first, and is restored if `sql` fails.
         """
         self._explain_statement(f"FROM ({query}\n)")
-        ((definition,),) = (
-            row.values() for row in self._select_rows(f"SHOW CREATE VIEW {view}")
-        )
+        definition = self._read_definition(f"VIEW {view}")
         self.connections.run_script(f"DROP VIEW {view}", is_cancelable=False)
         try:
             response: AdapterResponse = self.publish_rows(sql, is_refresh)
@@ -279,15 +277,19 @@ class StagewriteAdapter(SQLAdapter):
         return "".join(re.findall("'dbt[.]build-id' = '([^']*)'", definition))
 
     @available
+    def is_build_job(self, definition: str, job_id: str) -> bool:
+        """Return whether the output of SHOW CREATE TABLE names `job_id` for its build."""
+        literal = re.escape(job_id.replace("'", "''"))
+        return bool(re.search(f"'dbt[.]build-job-id' = '{literal}'(?!')", definition))
+
+    @available
     def append_once(
         self, sql: str, job_id: str, table: str, build_id: str
     ) -> AdapterResponse:
         """Run `sql` once for `job_id` and `build_id`, and again after a rollback or abort."""
 
         def check_build(consequence: str) -> None:
-            ((definition,),) = (
-                row.values() for row in self._select_rows(f"SHOW CREATE TABLE {table}")
-            )
+            definition = self._read_definition(f"TABLE {table}")
             if self.parse_build_id(definition) != build_id:
                 raise DbtRuntimeError(
                     f"{table} was built again during the append of job_id={job_id}. {consequence}"
@@ -309,14 +311,32 @@ class StagewriteAdapter(SQLAdapter):
         return response
 
     @available
-    def is_appended(self, job_id: str, table: str, build_id: str) -> bool:
-        """Return whether `append_once` has published `job_id`."""
+    def run_before_append(
+        self, run_hooks: Callable[[], object], job_id: str, table: str
+    ) -> None:
+        """Call `run_hooks`, without its writes to `table` once `job_id` is published.
+
+        Such a write can delete the rows of `job_id`, which are not appended again.
+        """
         location = self._explain_statement(f"TRUNCATE {table}")["table"]
-        jobs = (
-            self._get_script_job(location, script_id)
-            for script_id in _generate_script_ids(job_id, table + build_id)
-        )
-        return next(itertools.filterfalse(_is_discarded, jobs)).phase == "COMMITTED"
+
+        def should_skip(write: JobProgress) -> bool:
+            if write.key.table != location:
+                return False
+            definition = self._read_definition(f"TABLE {table}")
+            scope = table + self.parse_build_id(definition)
+            jobs = (
+                self._get_script_job(location, script_id)
+                for script_id in _generate_script_ids(job_id, scope)
+            )
+            job = next(itertools.filterfalse(_is_discarded, jobs))
+            return self.is_build_job(definition, job_id) or job.phase in (
+                "COMMITTING",
+                "COMMITTED",
+            )
+
+        with self.connections.skip_writes(should_skip):
+            run_hooks()
 
     @available
     def try_append_once(
@@ -412,6 +432,12 @@ class StagewriteAdapter(SQLAdapter):
             _CATALOG_COLUMNS,
         )
         return self._catalog_filter_table(table, used_schemas)
+
+    def _read_definition(self, subject: str) -> str:
+        ((definition,),) = (
+            row.values() for row in self._select_rows(f"SHOW CREATE {subject}")
+        )
+        return str(definition)
 
     def _describe_columns(self, subject: str) -> list[Column]:
         return [

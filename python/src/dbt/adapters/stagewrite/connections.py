@@ -4,6 +4,7 @@ import threading
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import date, datetime
 from decimal import Decimal
@@ -59,6 +60,15 @@ class StagewriteCredentials(Credentials):
         return ("coordinators", "database", "schema", "time_zone")
 
 
+class _SkippedWriteError(Exception):
+    """Aborts a staged write, and the rest of its script."""
+
+
+_should_skip_write: ContextVar[Callable[[JobProgress], bool]] = ContextVar(
+    "should_skip_write", default=lambda _: False
+)
+
+
 class StagewriteConnectionManager(BaseConnectionManager):
     """Every statement commits by itself, so there are no transactions."""
 
@@ -107,6 +117,15 @@ class StagewriteConnectionManager(BaseConnectionManager):
             client: stagewrite.Client = self.get_thread_connection().handle
             return client.get_progress(table_location, job_id)
 
+    @contextmanager
+    def skip_writes(self, should_skip: Callable[[JobProgress], bool]) -> Iterator[None]:
+        """Make `execute` abort this thread's staged writes for which `should_skip` holds."""
+        token = _should_skip_write.set(should_skip)
+        try:
+            yield
+        finally:
+            _should_skip_write.reset(token)
+
     def execute(
         self,
         sql: str,
@@ -118,7 +137,15 @@ class StagewriteConnectionManager(BaseConnectionManager):
         if sql.strip() == "commit;":
             return AdapterResponse(_message="OK"), empty_table()
         row_limit = limit if limit is not None and limit > 0 else None
-        state = self.run_script(sql, row_limit=row_limit)
+
+        def check_write(job: JobProgress) -> None:
+            if _should_skip_write.get()(job):
+                raise _SkippedWriteError
+
+        try:
+            state = self.run_script(sql, row_limit=row_limit, on_staged=check_write)
+        except _SkippedWriteError:
+            return AdapterResponse(_message="skipped"), empty_table()
         if not fetch or state.result is None:
             return create_response(state), empty_table()
         if state.result.is_truncated and row_limit is None:

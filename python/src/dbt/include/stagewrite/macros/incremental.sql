@@ -2,9 +2,7 @@
   {% set strategy = config.get("incremental_strategy") or ("merge" if config.get("unique_key") else "append") %}
   {% set keys = stagewrite_to_list(config.get("unique_key") or []) %}
   {% do stagewrite_check_strategy(strategy, keys) %}
-  {# A pre-hook can delete the rows that the model is about to append, so it is skipped with the append. #}
-  {% set is_repetition = pre_hooks and config.get("job_id") and is_incremental() and stagewrite_is_published(this, config.get("job_id") | string) %}
-  {% set relation = stagewrite_prepare_relation("table", should_run_hooks=not is_repetition) %}
+  {% set relation = stagewrite_prepare_relation("table") %}
 
   {% if strategy == "refresh" and is_incremental() %}
     {% do stagewrite_change_rows(create_table_as(false, relation, sql), is_refresh=true) %}

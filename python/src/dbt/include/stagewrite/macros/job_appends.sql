@@ -25,15 +25,6 @@
   {{ return(flags.FULL_REFRESH and (config.get("job_key") or adapter.has_ancestor_with_full_refresh(graph.nodes, model.unique_id))) }}
 {% endmacro %}
 
-{% macro stagewrite_is_build_job(definition, job_id) %}
-  {{ return(modules.re.search("'dbt[.]build-job-id' = " ~ modules.re.escape(stagewrite_quote_literal(job_id)) ~ "(?!')", definition) is not none) }}
-{% endmacro %}
-
-{% macro stagewrite_is_published(relation, job_id) %}
-  {% set definition = run_query("SHOW CREATE TABLE " ~ relation)[0][0] %}
-  {{ return(stagewrite_is_build_job(definition, job_id) or adapter.is_appended(job_id, relation | string, adapter.parse_build_id(definition))) }}
-{% endmacro %}
-
 {# A rollback to a version of release 0.4.0 keeps table properties. This publishes one version after each build, and returns false if a rollback has undone it. #}
 {% macro stagewrite_mark_build(relation, build_id, is_single_job_build, is_marked=false) %}
   {% set properties = "'dbt.marked-build-id' = '" ~ build_id ~ "'" ~ (", 'dbt.single-job-build-id' = '" ~ build_id ~ "'" if is_single_job_build else "") %}
@@ -57,7 +48,7 @@
     {% do run_query("ALTER TABLE " ~ relation ~ " SET ('dbt.build-id' = '" ~ build_id ~ "', 'stagewrite.build-id' = '" ~ build_id ~ "', 'dbt.build-job-id' = '')") %}
     {% do stagewrite_mark_build(relation, build_id, false) %}
   {% endif %}
-  {% if stagewrite_is_build_job(definition, job_id) %}
+  {% if adapter.is_build_job(definition, job_id) %}
     {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
   {% else %}
     {% set columns = stagewrite_match_columns(relation, sql) %}

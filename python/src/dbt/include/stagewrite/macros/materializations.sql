@@ -1,15 +1,21 @@
 {# Each materialization publishes its rows by one statement, so readers never see a partial table. #}
-{% macro stagewrite_prepare_relation(type, should_run_hooks=true) %}
+{% macro stagewrite_prepare_relation(type) %}
   {% do apply_grants(this, config.get("grants"), should_revoke=false) %}
   {% do stagewrite_refuse_unquoted_capitals() %}
   {% if stagewrite_has_contract() %}{% do stagewrite_refuse_constraints() %}{% endif %}
-  {% if should_run_hooks %}
-    {{ run_hooks(pre_hooks, inside_transaction=false) }}
-    {{ run_hooks(pre_hooks, inside_transaction=true) }}
+  {% if pre_hooks and config.get("job_id") and is_incremental() %}
+    {% do adapter.run_before_append(stagewrite_run_pre_hooks, config.get("job_id") | string, this | string) %}
+  {% else %}
+    {% do stagewrite_run_pre_hooks() %}
   {% endif %}
   {% if config.get("sql_header") %}{% do run_query(config.get("sql_header")) %}{% endif %}
   {% if stagewrite_has_contract() %}{% do get_assert_columns_equivalent(sql) %}{% endif %}
   {{ return(this.incorporate(type=type)) }}
+{% endmacro %}
+
+{% macro stagewrite_run_pre_hooks() %}
+  {{ run_hooks(pre_hooks, inside_transaction=false) }}
+  {{ run_hooks(pre_hooks, inside_transaction=true) }}
 {% endmacro %}
 
 {# Names are always quoted. Lower-casing one would move the model away from the table that its readers have. #}
