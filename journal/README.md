@@ -52,6 +52,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [inspection-jobs](inspection-jobs.md) | Large checks, `query` and `verify` run as jobs that never commit, and so get pruning, scheduling and failover. |
 | [rewrite-pipeline](rewrite-pipeline.md) | One ordered list of rules on typed trees serves every way to run SQL. |
 | [exact-arithmetic](exact-arithmetic.md) | Quotients are fractions until the query rounds, casts or compares them. |
+| [json-number-guard-cost](json-number-guard-cost.md) | JSON numbers are marked by a function in Java, which is quicker to bind and to run than regular expressions. |
 | [row-order-contract](row-order-contract.md) | Order is defined through a fixed set of operators, and a correlated subquery must state its own. |
 | [plan-checkers](plan-checkers.md) | Every plan is checked before it runs. |
 | [check-names](check-names.md) | A name in a check has one meaning, and an overwrite keeps the partitioning. |
@@ -122,6 +123,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [submission-resends](submission-resends.md) | A resent submission only resumes. |
 | [access-defaults](access-defaults.md) | The reader key reads only table files, and a node beyond loopback needs TLS. |
 | [exchange-eviction](exchange-eviction.md) | A worker moves exchange data to the store on notice, or when its disk is needed. |
+| [exchange-adoption](exchange-adoption.md) | One live worker, chosen by a hash, reads each stored exchange object of a lost worker and serves it. |
 
 ## Clients
 
@@ -178,6 +180,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [user-rights-and-job-scopes](user-rights-and-job-scopes.md) | A job's scope carries its user's rights and its vended credentials. |
 | [where-the-time-goes](where-the-time-goes.md) | 308 GB on 128 workers took 4.0 times its limit, and then 3.5. The last scan is busy, and the write waits for the store. |
 | [terabyte-run](terabyte-run.md) | 1 TB on 600 one-core workers takes 287 s, and stalled with failures. |
+| [constructs](constructs.md) | Each join, window, quantile, list and refresh at two sizes, beside its plain plan in DuckDB. |
 | [cost-of-later-fixes](cost-of-later-fixes.md) | The fixes of 0.5.0 changed neither the nightly suite nor the store's rates by more than the noise. [Later runs](busy-stages.md#the-nightly-suite-on-an-idle-machine) found one query 12% slower. |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of 0.3.0 cost in speed, timed together. |
 
@@ -188,6 +191,7 @@ Each entry records one design decision or check, with its options, measurements 
 | [simulation](simulation.md) | A seeded simulation runs the production protocol code, and found a violation for each guard that was removed. |
 | [promise-check](promise-check.md) | Clients' recorded histories are checked against the promises under faults. The check caught three planted defects. |
 | [ledger-check](ledger-check.md) | Ledger tables extend that check to statements, refreshes, merged exchanges and automatic maintenance. It caught a planted defect of each. |
+| [lifecycle-check](lifecycle-check.md) | Seeded histories in one process check rollbacks, drops, restores and repeated scripts against the ledger model. |
 | [store-verification](store-verification.md) | About 315,000 store operations under faults were linearizable. |
 | [store-machine-faults](store-machine-faults.md) | All 34,002 acknowledged objects were intact after power loss, a destroyed machine, a partition and full disks. |
 | [ratis-contract-check](ratis-contract-check.md) | Reading the sources of Ratis and RocksDB found faults in the store, such as a 404 for a stored key after an I/O error. |

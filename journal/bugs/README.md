@@ -76,7 +76,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [combined-key-ranges](combined-key-ranges.md) | Combined key ranges lost or doubled rows |
 | [commit-over-changed-definition](commit-over-changed-definition.md) | A commit undid a rollback or another engine's ALTER |
 | [commit-resent-after-age-limit](commit-resent-after-age-limit.md) | A commit was resent after the age limit |
+| [compact-keeps-nan-overlap](compact-keeps-nan-overlap.md) | `compact` left overlapping files whose sort column had a NaN |
 | [compact-rewrites-long-sort-keys](compact-rewrites-long-sort-keys.md) | compact does not converge on sort strings that share 16 characters |
+| [compaction-delays-cleanup](compaction-delays-cleanup.md) | A waiting compaction delayed the cleanup of all tables |
 | [compaction-estimate](compaction-estimate.md) | Automatic compaction took the whole table for the size of its rewrite |
 | [completion-repeated-across-upgrade](completion-repeated-across-upgrade.md) | A multipart completion that was repeated across an upgrade got 404 |
 | [concurrent-cluster-start](concurrent-cluster-start.md) | Two cluster starts orphaned nodes |
@@ -99,8 +101,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-expired-state-before-pointer](copy-expired-state-before-pointer.md) | A killed copy made its target claim an expired job |
 | [copy-follows-recreated-source](copy-follows-recreated-source.md) | copy replaced a backup by an unrelated table |
 | [copy-keeps-damaged-file](copy-keeps-damaged-file.md) | A repeated copy kept a damaged file of the backup |
+| [copy-omits-expired-plan](copy-omits-expired-plan.md) | `expire` and `gc` during a `copy` left a version of the backup without its plan |
 | [copy-races-cleanup](copy-races-cleanup.md) | gc on the target deleted files that copy had just written |
+| [copy-reaches-stray-record](copy-reaches-stray-record.md) | The first `copy` after an upgrade made a backup of 0.4.0 unreadable |
 | [copy-renames-live-table](copy-renames-live-table.md) | A copy onto a table with a tombstone renamed its files and misnumbered its records |
+| [copy-replaces-own-job-state](copy-replaces-own-job-state.md) | A refused `copy` had replaced the state of its target's own job |
 | [copy-skips-missing-files](copy-skips-missing-files.md) | copy reported a backup that lacked files as complete |
 | [copy-states-before-pointer](copy-states-before-pointer.md) | A copy that did not finish left committed jobs in its target |
 | [copy-with-stale-listing](copy-with-stale-listing.md) | A repeated `copy` left a backup that needed `repair` |
@@ -116,6 +121,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [correlated-order-guard-skips](correlated-order-guard-skips.md) | The guard of correlated subqueries skipped some silently |
 | [correlated-quantified-comparison](correlated-quantified-comparison.md) | A correlated comparison with ANY or ALL used another order |
 | [correlated-unnest-hash-order](correlated-unnest-hash-order.md) | A correlated unnest of several rows followed their hashes |
+| [corrupt-lease-stops-cluster](corrupt-lease-stops-cluster.md) | A damaged lease record stopped the cluster |
 | [corrupt-view-cannot-be-replaced](corrupt-view-cannot-be-replaced.md) | A corrupt view could be neither replaced nor dropped |
 | [corrupt-vote-blocks-single-node](corrupt-vote-blocks-single-node.md) | A corrupt vote file left a single node unready |
 | [crash-isolation-blocks-job](crash-isolation-blocks-job.md) | A job waited for ever beside an idle worker that had been restarted |
@@ -152,8 +158,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [dbt-date-macro-offset](dbt-date-macro-offset.md) | dbt's date macros dropped a literal's offset |
 | [dbt-empty-run](dbt-empty-run.md) | `dbt run --empty` used up a job id |
 | [dbt-failed-model-drops-relation](dbt-failed-model-drops-relation.md) | A failed model deleted its table |
+| [dbt-full-refresh-through-ancestor](dbt-full-refresh-through-ancestor.md) | dbt doubled a day after a full refresh through another model |
 | [dbt-ignored-settings](dbt-ignored-settings.md) | The adapter ignored settings of dbt |
+| [dbt-ignores-early-abort](dbt-ignores-early-abort.md) | dbt appended although an operator had aborted its job |
 | [dbt-repeated-append](dbt-repeated-append.md) | A dbt append without `job_id` can double its rows (open) |
+| [dbt-repeated-hook-deletes-rows](dbt-repeated-hook-deletes-rows.md) | A repeated dbt append ran its `DELETE` hook, and appended nothing |
 | [dbt-seed-types](dbt-seed-types.md) | A seed lost decimal places and offsets |
 | [dbt-snapshot-retry](dbt-snapshot-retry.md) | A repeated snapshot left two current rows |
 | [decimal-sum-scale](decimal-sum-scale.md) | A decimal sum lost its scale in a local query |
@@ -231,6 +240,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [guard-refusals-too-broad](guard-refusals-too-broad.md) | Guards refused correct queries |
 | [guard-repeated-key](guard-repeated-key.md) | A guard rewrote a grouping key, but not its repetition |
 | [guard-repeats-random](guard-repeats-random.md) | A guard evaluated random() several times for one row |
+| [guarded-in-list-is-slow](guarded-in-list-is-slow.md) | A long IN list under an unknown guard was compared value by value |
 | [guards-refuse-valid-sql](guards-refuse-valid-sql.md) | Guards refused SQL that 0.2.0 ran |
 | [head-404](head-404.md) | A gateway's 404 made repair drop an intact version |
 | [headerless-csv-loses-first-row](headerless-csv-loses-first-row.md) | A first row of words above numbers is taken for a header (open) |
@@ -245,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [hung-catalog-blocks-status-page](hung-catalog-blocks-status-page.md) | A hung catalog blocked the status page and the metrics |
 | [ignored-options-in-upgrade](ignored-options-in-upgrade.md) | An older coordinator ignored a new client's options |
 | [ignored-request-headers](ignored-request-headers.md) | The store ignored conditions and options |
+| [implicit-namespace-in-column](implicit-namespace-in-column.md) | `main.orders.id` was refused |
 | [implicit-nanosecond-casts](implicit-nanosecond-casts.md) | An implicit cast rounded nanoseconds |
 | [import-after-retyped-column](import-after-retyped-column.md) | Files that were imported after a column was retyped read NULL in it |
 | [inferred-type-changes-text](inferred-type-changes-text.md) | An inferred type changed the text of a feed |
@@ -302,6 +313,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [maintenance-compacts-backup](maintenance-compacts-backup.md) | Automatic maintenance compacted a backup |
 | [manifest-failure-hangs-job](manifest-failure-hangs-job.md) | A manifest that could not be encoded left its job running for ever |
 | [md5-setting-ignored-by-delete](md5-setting-ignored-by-delete.md) | Bulk deletes ignored the MD5 setting |
+| [medians-multiply-exchange](medians-multiply-exchange.md) | Each median exchanged all columns again |
 | [merge-star-swaps-columns](merge-star-swaps-columns.md) | MERGE with a star swapped columns |
 | [missing-locale](missing-locale.md) | A missing locale changed non-ASCII arguments |
 | [mixed-workers-reorder-exchange](mixed-workers-reorder-exchange.md) | Workers of 0.1.0 beside newer ones change the row order |
@@ -363,6 +375,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [range-read-hashes-body](range-read-hashes-body.md) | A range read of a 0.1.0 body hashed the whole body |
 | [range-semi-join-quadratic](range-semi-join-quadratic.md) | A guarded range semi-join took quadratic time |
 | [rare-engine-defects](rare-engine-defects.md) | The unnamed rare defects of DuckDB |
+| [rare-partitions-multiply-files](rare-partitions-multiply-files.md) | Rare values of a computed partition column multiplied files |
 | [ratis-close-deadlock](ratis-close-deadlock.md) | A replica that closed after a log roll could hang for ever |
 | [read-token-shows-sql](read-token-shows-sql.md) | The read token shows each job's SQL |
 | [records-of-release-040](records-of-release-040.md) | Plans, states and scripts of 0.4.0 skipped the new comparisons |
@@ -379,6 +392,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [removed-user-keeps-jobs](removed-user-keeps-jobs.md) | The jobs of a removed user kept their rights |
 | [renamed-input-keeps-expired-credentials](renamed-input-keeps-expired-credentials.md) | A worker kept the expired credentials of an input that was swapped by renames |
 | [renamed-partition-field](renamed-partition-field.md) | Every job conflicted after a partition field was renamed |
+| [repair-publishes-failed-copy](repair-publishes-failed-copy.md) | `repair` published the metadata of a failed `copy` |
 | [repair-publishes-missing-files](repair-publishes-missing-files.md) | repair made a version current whose files were missing |
 | [repair-races-upload](repair-races-upload.md) | A repair failed with "is already stored" |
 | [repair-refuses-edited-pointer](repair-refuses-edited-pointer.md) | repair refused a pointer that echo had written, and misreported discarded jobs |
@@ -420,11 +434,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [rollback-keeps-properties](rollback-keeps-properties.md) | Rollback did not undo ALTER TABLE SET |
 | [rollback-keeps-wrong-layout](rollback-keeps-wrong-layout.md) | rollback restored neither the sort order nor the names of partition fields |
 | [rollback-target-expired](rollback-target-expired.md) | A rolled-back job read as committed once the rollback's target had expired |
+| [rollback-undoes-next-table](rollback-undoes-next-table.md) | A delayed `rollback` undid an insert of the next table |
 | [rollup-any-value-order](rollup-any-value-order.md) | any_value ignored the row order in total rows |
 | [row-ids-and-sort-order-id](row-ids-and-sort-order-id.md) | Rewritten rows get new row ids, and sorted files state no sort order |
 | [rules-change-meaning-of-names](rules-change-meaning-of-names.md) | Rewrite rules changed the meaning of names and stars |
 | [running-filtered-count](running-filtered-count.md) | A running count(*) FILTER took quadratic time |
 | [running-interval-extreme](running-interval-extreme.md) | A running min or max of intervals was wrong in a divided window |
+| [running-sum-of-quotients-is-slow](running-sum-of-quotients-is-slow.md) | A running sum of quotients took 13 microseconds a row |
 | [schema-id-taken-by-rival](schema-id-taken-by-rival.md) | A snapshot named a rival's schema |
 | [scratch-lock-race](scratch-lock-race.md) | A process deleted the scratch directory of another that was alive |
 | [script-record-disagrees-with-table](script-record-disagrees-with-table.md) | A repeated script trusted its record, or could never finish |
@@ -441,6 +457,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [single-node-log-end](single-node-log-end.md) | A single node started on a log that had lost its end |
 | [single-node-loses-last-entry](single-node-loses-last-entry.md) | A single node lost its last acknowledged entry |
 | [slow-catalog-takeovers](slow-catalog-takeovers.md) | A slow catalog made healthy coordinators replace each other |
+| [slow-copy-hides-spare](slow-copy-hides-spare.md) | A merged job never left a slow store node for the second copy |
 | [slow-disks-never-elect](slow-disks-never-elect.md) | A group on slow disks gave up its leader, and elected no other |
 | [slow-fetch-beside-failing-worker](slow-fetch-beside-failing-worker.md) | One failing worker stopped a job during a slow fetch |
 | [slow-fetch-beside-two-failing-workers](slow-fetch-beside-two-failing-workers.md) | Two failing workers stopped a job during a slow fetch |
@@ -452,6 +469,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [snapshot-transfer-repeats](snapshot-transfer-repeats.md) | A snapshot transfer repeated under steady writes |
 | [sorted-cte-breaks-ties-twice](sorted-cte-breaks-ties-twice.md) | Each reference to a sorted CTE broke its ties anew |
 | [sorted-cte-makes-recursion-endless](sorted-cte-makes-recursion-endless.md) | A sorted CTE kept LIMIT from ending a recursive CTE |
+| [spark-accepts-invalid-json](spark-accepts-invalid-json.md) | Spark stored other text in a JSON column |
 | [spark-base-version-renews-read](spark-base-version-renews-read.md) | A dynamic overwrite with `base-version` made an outdated read current |
 | [spark-broadcast-cache](spark-broadcast-cache.md) | Spark mixed a cache with an RDD's broadcast of its earlier computation |
 | [spark-cache-and-its-rdd](spark-cache-and-its-rdd.md) | Spark mixed a cache with an RDD of its earlier computation |
@@ -543,6 +561,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [table-in-foreign-location](table-in-foreign-location.md) | `drop` could delete the metadata of another engine's table |
 | [table-token-and-restrictions](table-token-and-restrictions.md) | A catalog table's token and read restrictions were ignored |
 | [tables-around-a-prefix](tables-around-a-prefix.md) | A prefix read the dead files of a table |
+| [takeover-exceeds-job-limit](takeover-exceeds-job-limit.md) | A takeover admitted twice the limit of jobs |
 | [tests-that-hide-faults](tests-that-hide-faults.md) | Tests that could hide a fault |
 | [text-sample-exhausts-heap](text-sample-exhausts-heap.md) | Sampling a text input exhausted 2 GB |
 | [thread-limit](thread-limit.md) | A thread limit stalled a coordinator, or failed its commit |
@@ -585,4 +604,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [widened-key-or-column](widened-key-or-column.md) | A correction missed a rival's rows of a wider type |
 | [window-input-computed-twice](window-input-computed-twice.md) | A window over a GROUP BY lost rows |
 | [worker-losses-stop-job](worker-losses-stop-job.md) | Preemptions and one crashing worker stopped a healthy job |
+| [worker-without-store-delays-jobs](worker-without-store-delays-jobs.md) | A worker without the store delayed every small job |
 | [wrong-base-in-checks](wrong-base-in-checks.md) | `base` had an old schema, or was another version |
