@@ -14,7 +14,7 @@ import pytest
 
 import stagewrite
 from local_cluster import run_program
-from stagewrite import Client, Query, _transport
+from stagewrite import Client, Query, _transport, scheduling
 
 QUERY = Query(table="s3://warehouse/t", sql="SELECT 1")
 EMPTY_HISTORY = (200, {"versions": []})
@@ -192,3 +192,37 @@ def test_each_run_of_a_statement_polls_under_its_own_id(start_server):
     first, poll, repetition = (path for path, _ in server.requests)
     assert first == poll != repetition
     assert first.startswith("/api/v2/sql?submissionId=")
+
+
+def create_defective_commit():
+    counts = dict.fromkeys(["version", "rowCount", "fileCount", "sizeBytes"], 1)
+    result = {**counts, "jobId": "job", "defect": "it lacks a file"}
+    return create_progress("COMMITTED", result=result)
+
+
+@pytest.mark.parametrize("method", [Client.run_job, Client.submit_job])
+def test_version_with_a_defect_is_an_error(start_server, method):
+    client = Client(start_server(create_defective_commit()).url, "token")
+
+    with pytest.raises(stagewrite.CorruptDataError, match="version 1, but it lacks"):
+        method(client, QUERY, "job")
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_task_fails_once_for_a_version_with_a_defect(start_server, is_killed):
+    server = start_server(
+        *[create_progress("NOT_RUNNING")] * 2,
+        (200, {"hasSameOptions": False, "hasSameInputs": False}),
+        (200, {"jobIds": []}),
+        create_progress("STAGED"),
+        create_progress("COMMITTING"),
+        create_defective_commit(),
+    )
+    attempt = scheduling.TaskAttempt("dag", "task", "run")
+    attempt.kill_event.is_set = lambda: is_killed and len(server.requests) > 5
+
+    with pytest.raises(stagewrite.CorruptDataError, match="it lacks a file"):
+        scheduling.publish_task(Client(server.url, "token"), QUERY, attempt, "job")
+
+    assert len(server.requests) == 7
+    assert server.requests[-1][0].endswith("abort" if is_killed else "progress")

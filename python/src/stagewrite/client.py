@@ -11,7 +11,12 @@ from typing import Any
 
 from stagewrite._progress import ProgressReporter
 from stagewrite._transport import Transport
-from stagewrite.errors import InvalidInputError, StagewriteError, create_error
+from stagewrite.errors import (
+    CorruptDataError,
+    InvalidInputError,
+    StagewriteError,
+    create_error,
+)
 from stagewrite.query import Query
 from stagewrite.responses import (
     JobComparison,
@@ -115,7 +120,7 @@ class Client:
         *_, progress = self._submit_until_stored(submission)
         if not progress.has_ended:
             self._unfinished_submissions[query.table, job_id] = submission
-        return _check_success(progress)
+        return check_success(progress)
 
     def follow_job(
         self,
@@ -346,7 +351,7 @@ def _await_end(
                 if on_progress is not None:
                     on_progress(progress)
                 if progress.has_ended:
-                    return _check_success(progress)
+                    return check_success(progress)
     except KeyboardInterrupt:
         _LOGGER.warning(
             "The job continues on the cluster. To end it, call abort_job(%r, %r)",
@@ -367,7 +372,14 @@ def _create_submission(
     }
 
 
-def _check_success(progress: JobProgress) -> JobProgress:
+def check_success(progress: JobProgress) -> JobProgress:
+    """Return `progress`, or raise its failure or the defect of its version."""
     if progress.failure is not None:
         raise create_error(progress.failure.code, progress.failure.message)
+    result = progress.result
+    if progress.phase == "COMMITTED" and result and result.defect is not None:
+        raise CorruptDataError(
+            f"Job {result.job_id!r} was published as version {result.version}, but "
+            f"{result.defect}. Roll that version back before you write its rows again"
+        )
     return progress

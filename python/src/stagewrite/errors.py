@@ -96,7 +96,7 @@ class DataError(StagewriteError):
 
 
 class CorruptDataError(StagewriteError):
-    """A stored record or manifest is damaged, or contradicts another."""
+    """A stored record, manifest or version is damaged, or contradicts another."""
 
     code = "CORRUPT_DATA"
     is_retryable = False

@@ -45,7 +45,10 @@ class RefreshReport(_Response):
 
 
 class CommitResult(_Response):
-    """A published version, and the rows and files that its job added."""
+    """A published version, and the rows and files that its job added.
+
+    `defect` says how another engine damaged the version during a catalog's commit.
+    """
 
     job_id: str
     version: int
@@ -54,6 +57,7 @@ class CommitResult(_Response):
     size_bytes: int
     removed_row_count: int | None = None
     refresh: RefreshReport | None = None
+    defect: str | None = None
 
 
 class StageProgress(_Response):

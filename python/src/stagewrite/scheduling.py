@@ -15,7 +15,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
-from stagewrite.client import Client
+from stagewrite.client import Client, check_success
 from stagewrite.errors import InvalidInputError, JobAbortedError, StagewriteError
 from stagewrite.query import Query
 from stagewrite.responses import JobKey, JobProgress, Phase
@@ -166,7 +166,7 @@ class _Write:
             # Unlike a client that stops polling, an abort tells the outcome.
             outcome = self.client.abort_job(self.query.table, job_id)
             if outcome.result is not None and isinstance(error, InterruptedError):
-                return outcome
+                return check_success(outcome)
             raise
 
     def _commit_job(self, job_id: str) -> JobProgress:
