@@ -5,5 +5,5 @@
 - **Cause:** A build counted as holding only its own job's data if the model's own text rendered alike with and without the flag. Its inputs were not considered.
 - **Fix:** After a full refresh, a model with a `job_key` always checks it. One without a key is refused if an ancestor's text tests the flag.
 - **Option:** Requiring a key after every full refresh would refuse the usual model that selects one day.
-- **Open:** A model without a key, whose ancestor tests the flag only inside a macro. No text shows which data an input holds.
+- **Later:** [A macro could hide that test](dbt-macro-hides-full-refresh.md).
 - **Test:** `test_full_refresh_through_another_model_is_no_single_job`.

@@ -538,6 +538,85 @@ def test_full_refresh_through_another_model_is_no_single_job(
     assert project.read_rows("m_days") == [(1,), (2,)]
 
 
+def test_full_refresh_through_a_macro_is_no_single_job(project):
+    (project.directory / "macros").mkdir(exist_ok=True)
+    project.write_file(
+        "macros/filters.sql",
+        "{% macro filter_day() %}{{ adapter.dispatch('format_filter')() }}{% endmacro %}"
+        "{% macro default__format_filter() %}{% if not flags.FULL_REFRESH %}"
+        " WHERE day = {{ var('day') }} {% endif %}{% endmacro %}"
+        "{% macro filter_next() %}{% if is_incremental() %} WHERE false {% endif %}{% endmacro %}",
+    )
+    days = "FROM range(1, 3) AS r(day)"
+    day_filter = "WHERE day = {{ var('day') }}"
+    project.write_model(
+        "m_view",
+        f"{{{{ config(materialized='view') }}}} {days}"
+        " {% if execute %}{{ filter_day() }}{% endif %}",
+    )
+    write_incremental(
+        project, "m_all", "unique_key='day'", days + "{{ filter_next() }}"
+    )
+    for name, sql in {
+        "m_refused": "FROM {{ ref('m_view') }}",
+        "m_argument": f"{days} {{% if not invocation_args_dict.get('full_refresh') %}}"
+        f" {day_filter} {{% endif %}}",
+        "m_appended": f"FROM {{{{ ref('m_all') }}}} {day_filter}",
+    }.items():
+        write_incremental(project, name, "job_id=var('day')", sql)
+    project.run_dbt("run --select m_* --full-refresh", "1")
+
+    assert "job_key" in project.run_dbt("run --select m_*", "2", expected_status=1)
+    for name in ("m_refused", "m_argument", "m_appended"):
+        assert project.read_rows(name) == [(1,), (2,)]
+
+
+def test_known_issue_failed_model_keeps_its_columns(project):
+    project.run_sql(f"CREATE TABLE {project.schema}.ids AS SELECT 1 AS id")
+    write_incremental(
+        project,
+        "ids",
+        "unique_key='id', on_schema_change='append_new_columns'",
+        "SELECT id, CASE WHEN id = 1 THEN error('bad row') ELSE 'a' END AS note FROM {{ this }}",
+    )
+
+    assert "bad row" in project.run_dbt("run --select ids", expected_status=1)
+
+    rows = project.read_rows("ids")
+    with pytest.raises(AssertionError):
+        assert rows == [(1,)]
+
+
+def test_known_issue_view_is_readable_until_its_table_is_published(cluster, project):
+    project.run_sql(f"CREATE VIEW {project.schema}.ids AS SELECT 1 AS id")
+    project.write_model("ids", "{{ config(materialized='table') }} SELECT 2 AS id")
+
+    with hold_job(cluster, project, "ids", "run --select ids", "1") as (process, _):
+        relations = project.run_sql(f"SHOW TABLES FROM {project.schema}").result.rows
+
+    process.communicate(timeout=60)
+    assert project.read_rows("ids") == [(2,)]
+    with pytest.raises(AssertionError):
+        assert [relation["name"] for relation in relations] == ["ids"]
+
+
+def test_known_issue_view_persists_its_description(project):
+    project.write_model(
+        "ids",
+        "{{ config(materialized='view', persist_docs={'relation': true}) }} SELECT 1 AS id",
+    )
+    project.write_file(
+        "models/ids.yml",
+        yaml.dump({"models": [{"name": "ids", "description": "Keys"}]}),
+    )
+
+    project.run_dbt("run --select ids")
+
+    definition = project.run_sql(f"SHOW CREATE VIEW {project.schema}.ids").result.rows
+    with pytest.raises(AssertionError):
+        assert "Keys" in str(definition)
+
+
 def test_pre_hook_deletes_no_rows_of_a_published_job_id(cluster, project):
     staged = f"{project.schema}.staged"
     hooks = [

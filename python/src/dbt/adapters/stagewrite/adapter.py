@@ -246,13 +246,14 @@ class StagewriteAdapter(SQLAdapter):
     @available
     def render_without_full_refresh(self, context: dict[str, Any], code: str) -> str:
         """Render `code` in a model's `context` as a run without --full-refresh would."""
-        original_flags = context["flags"]
-        context["flags"] = copy.copy(original_flags)
+        originals = {name: context[name] for name in ("flags", "invocation_args_dict")}
+        context.update({name: copy.copy(value) for name, value in originals.items()})
         context["flags"].FULL_REFRESH = False
+        context["invocation_args_dict"]["full_refresh"] = False
         try:
             return str(context["render"](code))
         finally:
-            context["flags"] = original_flags
+            context.update(originals)
 
     @available
     def has_ancestor_with_full_refresh(
@@ -266,10 +267,39 @@ class StagewriteAdapter(SQLAdapter):
             new_ids = (set(parent_ids) & nodes.keys()) - ancestor_ids
             ancestor_ids |= new_ids
             pending_ids += new_ids
-        return any(
-            re.search(r"\.FULL_REFRESH|should_full_refresh", nodes[key]["raw_code"])
-            for key in ancestor_ids
-        )
+        pattern = self._compile_full_refresh_pattern()
+        return any(pattern.search(nodes[key]["raw_code"]) for key in ancestor_ids)
+
+    def _compile_full_refresh_pattern(self) -> re.Pattern[str]:
+        """Match a test for a full refresh, or the name of a macro that leads to one.
+
+        dbt's own dependencies omit a macro that a model calls only under `execute`.
+        """
+        # Every incremental model calls the built-in is_incremental, which has that test.
+        macros = [
+            macro
+            for macro in self.get_macro_resolver().macros.values()
+            if macro.package_name not in ("dbt", "dbt_stagewrite")
+        ]
+        names = {"should_full_refresh"}
+        while True:
+            pattern = re.compile(
+                r"(\.|flags\W+)FULL_REFRESH|invocation_args_dict\W+(get\W+)?full_refresh"
+                rf"|\b({'|'.join(names)})\b"
+            )
+            caller_names = {
+                name
+                for macro in macros
+                if pattern.search(macro.macro_sql)
+                # adapter.dispatch("f") calls default__f or stagewrite__f.
+                for name in (
+                    macro.name,
+                    re.sub("^(default|stagewrite)__", "", macro.name),
+                )
+            }
+            if caller_names <= names:
+                return pattern
+            names |= caller_names
 
     @available
     def parse_build_id(self, definition: str) -> str:
