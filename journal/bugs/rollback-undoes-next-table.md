@@ -4,5 +4,5 @@
 - **Symptom:** The pointer update of a `rollback` was delayed across `DROP; CREATE; INSERT`. It exited 0, and the new table was empty.
 - **Cause:** After a refused update it tried again, and compared only version numbers, which the new table repeated. `expire` and `tag` compared nothing.
 - **Fix:** Every try of these commands requires the UUID of the first head that the command read.
-- **Open:** An HTTP client that resends `rollback` names only `baseVersion`. The coordinator cannot tell that request from a new one for the next table.
+- **Later:** [A resent HTTP request could do the same](resent-rollback-undoes-next-table.md).
 - **Test:** `ReplacedTableTest.changeOfVersionsSparesNextTable`.

@@ -41,6 +41,26 @@ def test_resent_rollback_does_not_undo_a_later_commit(client, invoices):
         invoices._call_operation("rollback", request, stagewrite.RollbackReport)
 
 
+def test_resent_rollback_spares_the_next_table(cluster, client, table, monkeypatch):
+    name = table.rsplit("/", 1)[1]
+    script = f"CREATE TABLE {name} AS SELECT 1 AS id; INSERT INTO {name} VALUES (2)"
+    client.run_sql(script)
+    invoices = client.get_table(table)
+    call_operation = invoices._call_operation
+
+    def resend_after_drop(operation, *arguments):
+        if operation == "rollback":
+            call_operation(operation, *arguments)
+            client.run_sql(f"DROP TABLE {name}; {script}")
+        return call_operation(operation, *arguments)
+
+    monkeypatch.setattr(invoices, "_call_operation", resend_after_drop)
+
+    with pytest.raises(stagewrite.ConflictError, match="was dropped"):
+        invoices.roll_back(1)
+    assert cluster.read_rows(table) == [[1], [2]]
+
+
 def test_missing_table_and_read_token_are_refused(cluster, client, table):
     with pytest.raises(stagewrite.InvalidInputError, match="No table"):
         client.get_table(table).collect_garbage()

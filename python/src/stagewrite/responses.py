@@ -218,6 +218,7 @@ class TableVersion(_Response):
     operation: str
     row_count: int | None = None
     file_count: int | None = None
+    table_uuid: str | None = None
 
 
 class TableHistory(_Response):

@@ -76,12 +76,13 @@ class Table:
     def roll_back(self, version: int) -> RollbackReport:
         """Make a retained version current again, unless a job commits meanwhile."""
         history = self._call_operation("history", {}, TableHistory).versions
-        base_version = next(
-            (entry.version for entry in history if entry.is_current), None
-        )
-        if base_version is None:
+        base = next((entry for entry in history if entry.is_current), None)
+        if base is None:
             raise InvalidInputError(f"No table at {self.location}")
-        request = {"version": version, "baseVersion": base_version}
+        request: dict[str, object] = {"version": version, "baseVersion": base.version}
+        # A coordinator of release 0.4.0 sends no UUID, and refuses an unknown property.
+        if base.table_uuid is not None:
+            request["tableUuid"] = base.table_uuid
         return self._call_operation("rollback", request, RollbackReport)
 
     def verify_version(

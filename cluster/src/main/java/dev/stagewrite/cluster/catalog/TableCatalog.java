@@ -77,7 +77,8 @@ public final class TableCatalog {
       long timeMillis,
       String operation,
       @Nullable String rowCount,
-      @Nullable String fileCount) {}
+      @Nullable String fileCount,
+      String tableUuid) {}
 
   private enum PrefixKind {
     TABLE,
@@ -174,7 +175,8 @@ public final class TableCatalog {
                                         snapshot.operation(),
                                         Objects.toString(
                                             SnapshotFiles.findLiveRowCount(snapshot), null),
-                                        snapshot.summary().get("total-data-files"))))
+                                        snapshot.summary().get("total-data-files"),
+                                        head.metadata().uuid())))
                 .sorted(Comparator.comparingLong(Version::version).reversed())
                 .toList(),
         executor);

@@ -47,7 +47,12 @@ public final class TableOperations {
     }
   }
 
-  record Rollback(Location table, Long version, Long baseVersion, @Nullable Boolean isDryRun) {
+  record Rollback(
+      Location table,
+      Long version,
+      Long baseVersion,
+      @Nullable String tableUuid,
+      @Nullable Boolean isDryRun) {
     Rollback {
       requireNonNull(version, "version is missing");
       requireNonNull(baseVersion, "baseVersion is missing; expected the table's current version");
@@ -101,7 +106,11 @@ public final class TableOperations {
   VersionManager.RollbackReport rollBack(byte[] body, @Nullable UserRights rights) {
     Rollback request = RequestDecoder.decodeTableRequest(body, Rollback.class);
     return new VersionManager(openTable(request.table(), rights))
-        .rollBack(request.version(), request.baseVersion(), isSet(request.isDryRun()));
+        .rollBack(
+            request.version(),
+            request.baseVersion(),
+            request.tableUuid(),
+            isSet(request.isDryRun()));
   }
 
   /** The process lets the cluster of {@code accessVariables} read a large table. */

@@ -151,7 +151,20 @@ public final class VersionManager {
    *     {@code version}
    */
   public RollbackReport rollBack(long version, @Nullable Long baseVersion, boolean isDryRun) {
+    return rollBack(version, baseVersion, null, isDryRun);
+  }
+
+  /**
+   * As above. With {@code tableUuid}, a repetition cannot change the next table at this location.
+   *
+   * @throws StagewriteException CONFLICT if the table has another UUID
+   */
+  public RollbackReport rollBack(
+      long version, @Nullable Long baseVersion, @Nullable String tableUuid, boolean isDryRun) {
     TableHead firstHead = loadCheckedHead();
+    if (tableUuid != null && !tableUuid.equals(firstHead.metadata().uuid())) {
+      throw table.describeReplacement();
+    }
     long previousVersion =
         baseVersion == null || firstHead.getCurrentVersion() == version
             ? firstHead.getCurrentVersion()
