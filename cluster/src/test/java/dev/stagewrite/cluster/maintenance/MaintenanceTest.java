@@ -84,6 +84,15 @@ class MaintenanceTest {
     return table.loadHead().metadata().snapshots().stream().map(Snapshot::sequenceNumber).toList();
   }
 
+  private void waitUntilFirstVersionCanExpire() {
+    ClusterFixture.waitUntil(
+        () ->
+            new VersionManager(table)
+                .expireVersions(Duration.ofMillis(1), 1, /* isDryRun= */ true)
+                .expiredVersions()
+                .contains(1L));
+  }
+
   private QueryRequest createUpsert() {
     return QueryRequest.of("upsert", location, "SELECT 3::BIGINT AS id", Map.of())
         .withUpsertKeys(List.of("id"));
@@ -115,12 +124,7 @@ class MaintenanceTest {
     table = cluster.getTable("billing/credits");
     location = table.getLocation();
     appendFiles(0, 2, EXPIRING);
-    ClusterFixture.waitUntil(
-        () ->
-            new VersionManager(table)
-                .expireVersions(Duration.ofMillis(1), 1, /* isDryRun= */ true)
-                .expiredVersions()
-                .contains(1L));
+    waitUntilFirstVersionCanExpire();
 
     ClusterFixture.waitUntil(
         () -> {
@@ -282,12 +286,7 @@ class MaintenanceTest {
   @CsvSource({"stagewrite.maintenance, false", "history.expire.min-snapshots-to-keep, 10"})
   void expiryUsesPropertiesThatChangeDuringTheVisit(String key, String value) {
     appendFiles(0, 2, EXPIRING);
-    ClusterFixture.waitUntil(
-        () ->
-            new VersionManager(table)
-                .expireVersions(Duration.ofMillis(1), 1, /* isDryRun= */ true)
-                .expiredVersions()
-                .contains(1L));
+    waitUntilFirstVersionCanExpire();
     AtomicBoolean hasChanged = new AtomicBoolean();
     // The visit lists the table's jobs after it has read the properties.
     Environment environment =

@@ -18,7 +18,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -151,13 +150,6 @@ class JobTest {
 
   private static JobOpener.OpenedJob openJob(Table table, Map<String, String> options) {
     return new JobOpener(table)
-        .openDerivedJob(
-            "job",
-            options,
-            head ->
-                JobDefinition.of(
-                    APPEND,
-                    SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
-                    1));
+        .openDerivedJob("job", options, head -> TestTable.defineAppend(head, 1));
   }
 }

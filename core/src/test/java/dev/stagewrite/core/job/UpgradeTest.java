@@ -162,11 +162,7 @@ class UpgradeTest {
 
   private static JobOpener.Planner createPlanner() {
     return head -> {
-      JobDefinition files =
-          JobDefinition.of(
-              APPEND,
-              SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
-              1);
+      JobDefinition files = TestTable.defineAppend(head, 1);
       return new JobDefinition(
           APPEND,
           files.definition(),

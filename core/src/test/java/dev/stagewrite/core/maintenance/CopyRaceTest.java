@@ -9,11 +9,9 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
-import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
@@ -22,7 +20,6 @@ import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.testing.TestTable;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -168,14 +165,7 @@ class CopyRaceTest {
   private boolean commitInBackup(String jobId) {
     Job job =
         new JobOpener(openBackup())
-            .openJob(
-                jobId,
-                Map.of(),
-                head ->
-                    JobDefinition.of(
-                        APPEND,
-                        SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
-                        1))
+            .openJob(jobId, Map.of(), head -> TestTable.defineAppend(head, 1))
             .job();
     if (job != null) {
       TestTable.stageBatch(job, 0, "d");

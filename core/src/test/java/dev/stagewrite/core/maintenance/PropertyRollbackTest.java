@@ -1,12 +1,9 @@
 package dev.stagewrite.core.maintenance;
 
-import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.commit.Committer;
-import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.testing.TestTable;
 import java.util.List;
 import java.util.Map;
@@ -60,13 +57,7 @@ class PropertyRollbackTest {
                 .openJob(
                     jobId,
                     Map.of(),
-                    head ->
-                        JobDefinition.of(
-                                APPEND,
-                                SchemaAssigner.assignDefinition(
-                                    TestTable.SCHEMA, List.of(), APPEND, head),
-                                0)
-                            .withProperties(changes))
+                    head -> TestTable.defineAppend(head, 0).withProperties(changes))
                 .job());
     committer.setChecker((proposal, checks) -> {}, List.of());
     committer.commitJob();

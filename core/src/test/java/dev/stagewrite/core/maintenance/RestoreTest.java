@@ -11,12 +11,10 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.job.PointerHistory;
-import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.StoredObject;
@@ -454,15 +452,7 @@ class RestoreTest {
   }
 
   static void appendRow(Table table, String jobId) {
-    new JobOpener(table)
-        .openJob(
-            jobId,
-            Map.of(),
-            head ->
-                JobDefinition.of(
-                    APPEND,
-                    SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
-                    1));
+    new JobOpener(table).openJob(jobId, Map.of(), head -> TestTable.defineAppend(head, 1));
     Job job = Job.load(table, jobId);
     TestTable.stageBatch(job, 0, jobId);
     new Committer(job).commitJob();

@@ -8,16 +8,13 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.ListPage;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.DropMarker;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestTable;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -175,16 +172,7 @@ class TableDropperTest {
     Table nested = Table.at(fixture.table.getEnvironment(), Location.parse(location));
     assertFailure(
         () ->
-            new JobOpener(nested)
-                .openJob(
-                    "job",
-                    Map.of(),
-                    head ->
-                        JobDefinition.of(
-                            APPEND,
-                            SchemaAssigner.assignDefinition(
-                                TestTable.SCHEMA, List.of(), APPEND, head),
-                            1)),
+            new JobOpener(nested).openJob("job", Map.of(), head -> TestTable.defineAppend(head, 1)),
         ErrorCode.INVALID_INPUT,
         expectedMessage,
         TestTable.LOCATION.uri());

@@ -10,9 +10,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.Location;
@@ -183,15 +181,7 @@ class TableRepairerTest {
     assertFailure(
         () ->
             new JobOpener(table)
-                .openJob(
-                    "job",
-                    Map.of("sql", "other"),
-                    head ->
-                        JobDefinition.of(
-                            APPEND,
-                            SchemaAssigner.assignDefinition(
-                                TestTable.SCHEMA, List.of(), APPEND, head),
-                            1)),
+                .openJob("job", Map.of("sql", "other"), head -> TestTable.defineAppend(head, 1)),
         ErrorCode.INVALID_INPUT,
         "other options");
   }
@@ -245,16 +235,7 @@ class TableRepairerTest {
     Table other = Table.at(table.getEnvironment(), Location.parse("s3://warehouse/a#b"));
     assertFailure(
         () ->
-            new JobOpener(other)
-                .openJob(
-                    "job",
-                    Map.of(),
-                    head ->
-                        JobDefinition.of(
-                            APPEND,
-                            SchemaAssigner.assignDefinition(
-                                TestTable.SCHEMA, List.of(), APPEND, head),
-                            1)),
+            new JobOpener(other).openJob("job", Map.of(), head -> TestTable.defineAppend(head, 1)),
         ErrorCode.INVALID_INPUT,
         "'#' or '?'");
   }

@@ -114,14 +114,7 @@ class CatalogSchemaTest extends CatalogTestBase {
 
     Job restarted =
         new JobOpener(table)
-            .restartJob(
-                "job",
-                Map.of(),
-                head ->
-                    JobDefinition.of(
-                        APPEND,
-                        SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
-                        1))
+            .restartJob("job", Map.of(), head -> TestTable.defineAppend(head, 1))
             .job();
     TestTable.stageBatch(restarted, 0, "b");
     assertThat(new Committer(restarted).commitJob().version()).isEqualTo(2);

@@ -1,13 +1,10 @@
 package dev.stagewrite.core.table;
 
-import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.maintenance.TableCopier;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.testing.TestTable;
@@ -55,14 +52,7 @@ class StoredChecksTest {
   private void commitProperties(String jobId, Map<String, String> properties) {
     new JobOpener(fixture.table)
         .openJob(
-            jobId,
-            Map.of(),
-            head ->
-                JobDefinition.of(
-                        APPEND,
-                        SchemaAssigner.assignDefinition(TestTable.SCHEMA, List.of(), APPEND, head),
-                        0)
-                    .withProperties(properties));
+            jobId, Map.of(), head -> TestTable.defineAppend(head, 0).withProperties(properties));
     Committer committer = new Committer(Job.load(fixture.table, jobId));
     committer.setChecker((proposal, checks) -> {}, List.of());
     committer.commitJob();

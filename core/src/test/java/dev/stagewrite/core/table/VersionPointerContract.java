@@ -12,9 +12,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.commit.Committer;
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
-import dev.stagewrite.core.job.SchemaAssigner;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.maintenance.GarbageCollector;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
@@ -64,11 +62,7 @@ abstract class VersionPointerContract {
                 "second",
                 Map.of(),
                 head ->
-                    JobDefinition.of(
-                            APPEND,
-                            SchemaAssigner.assignDefinition(
-                                TestTable.SCHEMA, List.of(), APPEND, head),
-                            1)
+                    TestTable.defineAppend(head, 1)
                         .withProperties(Map.of("owner", "billing", "format-version", "3")))
             .job();
     stageBatch(job, 0, "b");

@@ -27,6 +27,7 @@ import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,6 +39,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -129,6 +131,14 @@ public final class TestTable {
 
   public void advanceClock(Duration duration) {
     nowMillis.addAndGet(duration.toMillis());
+  }
+
+  /** Returns an unpartitioned append with {@link #SCHEMA} to the table at {@code head}. */
+  public static JobDefinition defineAppend(Optional<TableHead> head, int batchCount) {
+    return JobDefinition.of(
+        WriteMode.APPEND,
+        SchemaAssigner.assignDefinition(SCHEMA, List.of(), WriteMode.APPEND, head),
+        batchCount);
   }
 
   public Job openJob(String jobId, WriteMode mode, int batchCount, String... partitionBy) {
