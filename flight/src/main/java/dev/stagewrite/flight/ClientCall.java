@@ -68,11 +68,7 @@ final class ClientCall implements FlightServerMiddleware {
 
   /** Returns a script of {@code sql} with a new id. */
   SqlRequest createRequest(String sql) {
-    return createRequest(generateScriptId(), sql);
-  }
-
-  String generateScriptId() {
-    return "flight-" + session.getEnvironment().generateUuid();
+    return createRequest("flight-" + session.getEnvironment().generateUuid(), sql);
   }
 
   SqlRequest createRequest(String scriptId, String sql) {

@@ -131,9 +131,12 @@ abstract class MetadataProducer extends BasicFlightSqlProducer {
     SERVER_INFO.send(command.getInfoList(), listener);
   }
 
+  /** ADBC lists only the schemas of a listed catalog, so it gets one without a name. */
   @Override
   public void getStreamCatalogs(CallContext context, ServerStreamListener listener) {
-    sendNoRows(Schemas.GET_CATALOGS_SCHEMA, listener);
+    List<List<String>> rows =
+        ClientCall.of(context).getKind() == ClientKind.OTHER ? List.of(List.of("")) : List.of();
+    startStream(listener, sender -> sender.sendRows(Schemas.GET_CATALOGS_SCHEMA, rows));
   }
 
   @Override

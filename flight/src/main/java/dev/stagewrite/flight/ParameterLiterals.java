@@ -5,6 +5,7 @@ import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.statement.Parameters;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -18,6 +19,7 @@ import java.util.List;
 import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.TimeMilliVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -96,13 +98,10 @@ final class ParameterLiterals {
           : formatCast(text + "+00", "TIMESTAMPTZ" + suffix);
     }
     if (type instanceof ArrowType.Time time) {
-      LocalTime localTime =
-          value instanceof LocalDateTime dateTime
-              ? dateTime.toLocalTime()
-              : LocalTime.MIDNIGHT.plus(((Number) value).longValue(), toChronoUnit(time.getUnit()));
-      return formatCast(
-          DateTimeFormatter.ISO_LOCAL_TIME.format(localTime),
-          "TIME" + formatPrecisionSuffix(localTime));
+      return formatTime(
+          vector instanceof TimeMilliVector millis
+              ? Duration.ofMillis(millis.get(index))
+              : Duration.of(((Number) value).longValue(), toChronoUnit(time.getUnit())));
     }
     if (type instanceof ArrowType.Date) {
       return formatCast(
@@ -122,6 +121,19 @@ final class ParameterLiterals {
       return value.toString();
     }
     throw createTypeFailure(vector);
+  }
+
+  /** Unlike a {@link LocalTime}, a TIME can be the end of the day. */
+  private static String formatTime(Duration sinceMidnight) {
+    int order = sinceMidnight.compareTo(Duration.ofDays(1));
+    if (sinceMidnight.isNegative() || order > 0) {
+      throw StagewriteException.ofInvalidInput(
+          "A time parameter is %s after midnight; expected 0 to 24 hours", sinceMidnight);
+    }
+    LocalTime time = LocalTime.MIDNIGHT.plus(sinceMidnight);
+    return formatCast(
+        order == 0 ? "24:00:00" : DateTimeFormatter.ISO_LOCAL_TIME.format(time),
+        "TIME" + formatPrecisionSuffix(time));
   }
 
   private static String formatPrecisionSuffix(LocalTime time) {

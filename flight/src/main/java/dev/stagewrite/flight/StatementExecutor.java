@@ -132,51 +132,77 @@ record StatementExecutor(
     }
   }
 
-  /** Runs a statement that writes, and returns the rows that it added, changed or deleted. */
-  long runUpdate(ClientCall call, String scriptId, String sql, BooleanSupplier isCancelled) {
-    if (!StatementParser.isWrite(sql)) {
+  /**
+   * Stages a write, and commits it only if its client is still connected. Nothing else would stop
+   * it, since a successor continues the jobs of a coordinator that has ended. A job whose view or
+   * input was replaced meanwhile is staged a second time.
+   */
+  long runUpdate(ClientCall call, String sql, BooleanSupplier isCancelled) {
+    for (boolean canRestart = true; ; canRestart = false) {
+      SqlRequest script = call.createRequest(sql);
+      stageUpdate(call, script, isCancelled);
+      try {
+        return commitUpdate(call, script, isCancelled);
+      } catch (StagewriteException e) {
+        if (!canRestart
+            || e.getCode() != ErrorCode.INVALID_INPUT
+            || !String.valueOf(e.getMessage()).contains("add --restart")) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Stages the job of a write, if it needs one. That changes nothing that readers see. */
+  void stageUpdate(ClientCall call, SqlRequest script, BooleanSupplier isCancelled) {
+    if (!StatementParser.isWrite(script.sql())) {
       throw StagewriteException.ofInvalidInput("The statement changes nothing; run it as a query");
     }
-    JobProgress job = runWrite(call, call.createRequest(scriptId, sql), isCancelled).job();
+    try {
+      JobProgress staged =
+          runScript(
+                  call, SqlSubmission.of(script).withAbortOnFailure().withoutCommit(), isCancelled)
+              .job();
+      if (staged != null && isCancelled.getAsBoolean()) {
+        new ActiveCoordinator(call, clientFactory).abortJob(staged.key());
+      }
+      checkNotCancelled(isCancelled);
+    } catch (StagewriteException e) {
+      throw describeUnpublishedJob(script, e);
+    }
+  }
+
+  /** Completes a staged write, and returns the rows that it added, changed or deleted. */
+  long commitUpdate(ClientCall call, SqlRequest script, BooleanSupplier isCancelled) {
+    JobProgress job;
+    try {
+      job = runScript(call, SqlSubmission.of(script).withAbortOnFailure(), isCancelled).job();
+    } catch (StagewriteException e) {
+      throw DEFINITE_CODES.contains(e.getCode())
+          ? describeUnpublishedJob(script, e)
+          : new StagewriteException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "Job '%s' may have committed: %s".formatted(script.formatJobId(1), e.getMessage()),
+              e);
+    }
     CommitResult commit = job == null ? null : job.result();
     if (commit == null) {
       return 0;
     }
-    TokenReader reader = new TokenReader(sql);
+    TokenReader reader = new TokenReader(script.sql());
     reader.readWithClause();
     return reader.isAt("UPDATE", "DELETE", "TRUNCATE", "MERGE")
         ? requireNonNullElse(commit.removedRowCount(), 0L)
         : commit.rowCount();
   }
 
-  /**
-   * Stages a write, and commits it only if its client is still connected. Nothing else would stop
-   * it, since a successor continues the jobs of a coordinator that has ended.
-   */
-  private StatementResult runWrite(
-      ClientCall call, SqlRequest script, BooleanSupplier isCancelled) {
-    SqlSubmission submission = SqlSubmission.of(script).withAbortOnFailure();
-    boolean mayHaveCommitted = false;
-    try {
-      JobProgress staged = runScript(call, submission.withoutCommit(), isCancelled).job();
-      if (staged != null && isCancelled.getAsBoolean()) {
-        new ActiveCoordinator(call, clientFactory).abortJob(staged.key());
-      }
-      checkNotCancelled(isCancelled);
-      mayHaveCommitted = true;
-      return runScript(call, submission, isCancelled);
-    } catch (StagewriteException e) {
-      // Stagewrite's driver reports an unknown outcome unless it finds this phrase.
-      throw mayHaveCommitted && !DEFINITE_CODES.contains(e.getCode())
-          ? new StagewriteException(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "Job '%s' may have committed: %s".formatted(script.formatJobId(1), e.getMessage()),
-              e)
-          : new StagewriteException(
-              e.getCode(),
-              "Job '%s' published nothing: %s".formatted(script.formatJobId(1), e.getMessage()),
-              e);
-    }
+  /** Stagewrite's driver reports an unknown outcome unless it finds this phrase. */
+  private static StagewriteException describeUnpublishedJob(
+      SqlRequest script, StagewriteException failure) {
+    return new StagewriteException(
+        failure.getCode(),
+        "Job '%s' published nothing: %s".formatted(script.formatJobId(1), failure.getMessage()),
+        failure);
   }
 
   /** A cancelled write is aborted as soon as its job exists, unless it has committed. */

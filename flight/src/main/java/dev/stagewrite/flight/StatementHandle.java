@@ -17,20 +17,23 @@ import org.jspecify.annotations.Nullable;
  * every coordinator.
  *
  * @param scriptId the id that Stagewrite's driver chose for a write; otherwise each call gets one
+ * @param isCommit whether that driver commits the write, which it has staged in an earlier call
  */
-record StatementHandle(@Nullable String scriptId, String sql, List<List<String>> parameterRows) {
+record StatementHandle(
+    @Nullable String scriptId, boolean isCommit, String sql, List<List<String>> parameterRows) {
 
   /** Parses what a client sends as a statement's text. */
   static StatementHandle parseText(ClientKind client, String text) {
     if (client != ClientKind.STAGEWRITE_JDBC) {
-      return new StatementHandle(null, StatementExecutor.selectStatement(text), List.of());
+      return new StatementHandle(null, false, StatementExecutor.selectStatement(text), List.of());
     }
     List<String> lines = Arrays.asList(text.split("\n", -1));
     try {
       return new StatementHandle(
           lines.get(0),
-          StatementExecutor.selectStatement(decodeField(lines.get(1))),
-          lines.stream().skip(2).map(StatementHandle::decodeRow).toList());
+          lines.get(1).equals("commit"),
+          StatementExecutor.selectStatement(decodeField(lines.get(2))),
+          lines.stream().skip(3).map(StatementHandle::decodeRow).toList());
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw StagewriteException.ofInvalidInput(
           "A call with the header stagewrite-jdbc needs that driver's envelope: %s", e);
@@ -61,7 +64,7 @@ record StatementHandle(@Nullable String scriptId, String sql, List<List<String>>
    * Returns a copy with {@code rows}. An update of the JDBC driver sends none, and keeps its own.
    */
   StatementHandle withParameterRows(List<List<String>> rows) {
-    return scriptId == null ? new StatementHandle(null, sql, rows) : this;
+    return scriptId == null ? new StatementHandle(null, false, sql, rows) : this;
   }
 
   List<String> listStatements() {

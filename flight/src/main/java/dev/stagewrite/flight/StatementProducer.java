@@ -1,11 +1,10 @@
 package dev.stagewrite.flight;
 
-import static java.util.Objects.requireNonNullElseGet;
-
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.query.statement.SqlRequest;
 import dev.stagewrite.query.statement.StatementDescriber;
 import dev.stagewrite.sql.statement.StatementParser;
 import java.util.List;
@@ -204,19 +203,23 @@ final class StatementProducer extends MetadataProducer {
                 .build());
   }
 
+  /** Returns the update count, or to a staging call of the JDBC driver, the statement count. */
   private long runUpdates(StatementHandle handle, CallContext context) {
     List<String> updates = handle.listStatements();
     ClientCall call = ClientCall.of(context);
-    String scriptId = requireNonNullElseGet(handle.scriptId(), call::generateScriptId);
+    String scriptId = handle.scriptId();
+    if (scriptId != null) {
+      SqlRequest first = call.createRequest(scriptId, updates.get(0));
+      if (handle.isCommit()) {
+        return statements.commitUpdate(call, first, context::isCancelled);
+      }
+      statements.stageUpdate(call, first, context::isCancelled);
+      return updates.size();
+    }
     long rowCount = 0;
     for (int index = 0; index < updates.size(); index++) {
       try {
-        rowCount +=
-            statements.runUpdate(
-                call,
-                index == 0 ? scriptId : scriptId + "." + (index + 1),
-                updates.get(index),
-                context::isCancelled);
+        rowCount += statements.runUpdate(call, updates.get(index), context::isCancelled);
       } catch (StagewriteException e) {
         throw index == 0
             ? e

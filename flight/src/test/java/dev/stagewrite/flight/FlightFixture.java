@@ -9,6 +9,7 @@ import dev.stagewrite.cluster.http.UserDirectory;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.table.Environment;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -19,9 +20,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.apache.arrow.flight.CallOption;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.auth2.BearerCredentialWriter;
+import org.apache.arrow.flight.grpc.CredentialCallOption;
+import org.apache.arrow.flight.sql.FlightSqlClient;
+import org.apache.arrow.memory.BufferAllocator;
 
 /** A cluster in this process whose coordinators serve Flight SQL. */
 final class FlightFixture implements AutoCloseable {
+  static final CallOption TOKEN_OPTION =
+      new CredentialCallOption(new BearerCredentialWriter(ClusterFixture.TOKEN));
+
   private final ClusterFixture cluster;
   private final List<FlightSqlServer> servers = new ArrayList<>();
 
@@ -86,6 +97,17 @@ final class FlightFixture implements AutoCloseable {
     return startServer(coordinator, sizeLimitBytes, UserDirectory.EMPTY, null, null)
         + "&token="
         + ClusterFixture.TOKEN;
+  }
+
+  static int parsePort(String url) {
+    return URI.create(url.substring("jdbc:".length())).getPort();
+  }
+
+  /** Returns Arrow's own client of the server with the JDBC {@code url}. */
+  static FlightSqlClient createFlightClient(BufferAllocator allocator, String url) {
+    return new FlightSqlClient(
+        FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", parsePort(url)))
+            .build());
   }
 
   static long runUpdate(Connection connection, String sql) throws SQLException {

@@ -20,7 +20,6 @@ import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestCertificate;
 import dev.stagewrite.query.inspect.InspectionCluster;
 import java.math.BigDecimal;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -44,19 +43,20 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.arrow.flight.CallOption;
 import org.apache.arrow.flight.CallOptions;
-import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightInfo;
 import org.apache.arrow.flight.FlightStream;
-import org.apache.arrow.flight.Location;
 import org.apache.arrow.flight.Ticket;
-import org.apache.arrow.flight.auth2.BearerCredentialWriter;
-import org.apache.arrow.flight.grpc.CredentialCallOption;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.TimeMilliVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses a cluster through the JDBC driver. */
 class JdbcTest {
@@ -421,13 +421,9 @@ class JdbcTest {
    */
   @Test
   void abortsACancelledWriteAndRunsAWriteThatIsSentAsAQueryOnce() throws Exception {
-    CallOption token = new CredentialCallOption(new BearerCredentialWriter(ClusterFixture.TOKEN));
-    int port = URI.create(url.substring("jdbc:".length())).getPort();
+    CallOption token = FlightFixture.TOKEN_OPTION;
     try (BufferAllocator allocator = new RootAllocator();
-        FlightSqlClient client =
-            new FlightSqlClient(
-                FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", port))
-                    .build())) {
+        FlightSqlClient client = FlightFixture.createFlightClient(allocator, url)) {
       Ticket ticket =
           client
               .execute("CREATE TABLE shop.once AS FROM range(3)", token)
@@ -461,6 +457,74 @@ class JdbcTest {
                             && job.failure() != null
                             && job.failure().code() == ErrorCode.JOB_ABORTED));
     assertThat(queryRows(connection, "SELECT count(*) FROM shop.once")).containsExactly("3");
+  }
+
+  /** The first query keeps sending rows, and the second sends none after its first batches. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WHERE hash(range) < 2 OR range < 1_000_000"})
+  void queryTimeoutEndsAQueryAfterItsFirstRows(String filter) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(2);
+
+      assertThatThrownBy(
+              () -> {
+                ResultSet result = statement.executeQuery(ENDLESS_QUERY + filter);
+                while (result.next()) {
+                  assertThat(result.wasNull()).isFalse();
+                }
+              })
+          .hasStackTraceContaining("timed out");
+      ClusterFixture.waitUntil(JdbcTest::areQueryProcessesIdle);
+    }
+  }
+
+  @Test
+  void cancelledResultDoesNotEndNormally() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet result = statement.executeQuery(ENDLESS_QUERY);
+      assertThat(result.next()).isTrue();
+
+      statement.cancel();
+
+      assertThatThrownBy(() -> readRows(result)).isInstanceOf(SQLException.class);
+    }
+  }
+
+  @Test
+  void bindsAnArrowTimeOfAtMost24Hours() throws Exception {
+    try (BufferAllocator allocator = new RootAllocator();
+        FlightSqlClient client = FlightFixture.createFlightClient(allocator, url);
+        TimeMilliVector time = new TimeMilliVector("time", allocator)) {
+      FlightSqlClient.PreparedStatement query =
+          client.prepare("SELECT CAST(? AS VARCHAR) AS text", FlightFixture.TOKEN_OPTION);
+      time.setSafe(0, 86_400_000);
+      time.setValueCount(1);
+      query.setParameters(VectorSchemaRoot.of(time));
+
+      assertThat(readText(client, query.execute(FlightFixture.TOKEN_OPTION)))
+          .isEqualTo("text\n24:00:00\n");
+      time.set(0, 86_400_001);
+      assertThatThrownBy(() -> query.execute(FlightFixture.TOKEN_OPTION))
+          .hasMessageContaining("expected 0 to 24 hours");
+    }
+  }
+
+  @Test
+  void listsAnUnnamedCatalogExceptToJdbc() throws Exception {
+    try (BufferAllocator allocator = new RootAllocator();
+        FlightSqlClient client = FlightFixture.createFlightClient(allocator, url)) {
+      assertThat(readText(client, client.getCatalogs(FlightFixture.TOKEN_OPTION)))
+          .isEqualTo("catalog_name\n\n");
+    }
+    assertThat(readRows(connection.getMetaData().getCatalogs())).isEmpty();
+  }
+
+  private static String readText(FlightSqlClient client, FlightInfo info) throws Exception {
+    try (FlightStream stream =
+        client.getStream(info.getEndpoints().get(0).getTicket(), FlightFixture.TOKEN_OPTION)) {
+      assertThat(stream.next()).isTrue();
+      return stream.getRoot().contentToTSVString();
+    }
   }
 
   @Test

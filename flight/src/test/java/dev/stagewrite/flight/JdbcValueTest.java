@@ -179,6 +179,29 @@ class JdbcValueTest {
   }
 
   @Test
+  void bindsTheEndOfTheDayAndDescribesTheExecutedQuery() throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement("SELECT ?, ?")) {
+      query.setTime(1, Time.valueOf("24:00:00"));
+      query.setInt(2, 5);
+
+      ResultSet result = query.executeQuery();
+
+      assertThat(query.getMetaData().getColumnType(2)).isEqualTo(Types.INTEGER);
+      assertThat(readRows(result)).containsExactly("24:00:00|5");
+    }
+  }
+
+  /** An expected failure: the query should return 1.3. */
+  @Test
+  void knownIssueLongParameterIsRefusedForAnInteger() throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement("SELECT round(1.25::DOUBLE, ?)")) {
+      query.setLong(1, 1);
+
+      assertThatThrownBy(query::executeQuery).hasMessageContaining("BIGINT");
+    }
+  }
+
+  @Test
   void gettersRefuseAValueThatTheirTypeLacks() throws SQLException {
     try (Statement statement = connection.createStatement()) {
       ResultSet result =

@@ -35,7 +35,22 @@ final class ArrowFailures {
         && cause.status().code() == FlightStatusCode.INVALID_ARGUMENT;
   }
 
-  /** Converts the failure of a write that was sent under {@code scriptId}. */
+  /** Returns whether a commit was refused because a view, a macro or an input has changed. */
+  static boolean isOutdatedPlan(SQLException failure) {
+    return isInvalidArgument(failure)
+        && String.valueOf(failure.getMessage()).contains("add --restart");
+  }
+
+  /** Converts the failure of a call that only stages the write of {@code scriptId}. */
+  static SQLException convertStagingFailure(Throwable failure, String scriptId) {
+    SQLException converted = convertFailure(failure);
+    return String.valueOf(converted.getMessage()).contains(UNPUBLISHED_PHRASE)
+        ? converted
+        : new SQLException(
+            "Job '" + scriptId + "-1" + UNPUBLISHED_PHRASE + converted.getMessage(), converted);
+  }
+
+  /** Converts the failure of a call that commits the write of {@code scriptId}. */
   static SQLException convertWriteFailure(Throwable failure, String scriptId) {
     SQLException converted = convertFailure(failure);
     return String.valueOf(converted.getMessage()).contains(UNPUBLISHED_PHRASE)

@@ -48,6 +48,9 @@ final class PreparedStatementCalls extends StatementCalls {
   private static final Set<Integer> TIME_TYPES =
       Set.of(Types.DATE, Types.TIME, Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE);
 
+  /** The fields of {@code Time.valueOf("24:00:00")}. */
+  private static final LocalDateTime END_OF_FIRST_DAY = LocalDateTime.of(1970, 1, 2, 0, 0);
+
   private final String sql;
   private final TreeMap<Integer, String> literals = new TreeMap<>();
   private final List<List<String>> batch = new ArrayList<>();
@@ -111,7 +114,12 @@ final class PreparedStatementCalls extends StatementCalls {
     if (value instanceof Date date) {
       converted = LegacyTimes.toLocalDateTime(date, calendar).toLocalDate();
     } else if (value instanceof Time time) {
-      converted = LegacyTimes.toLocalDateTime(time, calendar).toLocalTime();
+      LocalDateTime fields = LegacyTimes.toLocalDateTime(time, calendar);
+      if (fields.equals(END_OF_FIRST_DAY)) {
+        literals.put(index, Literals.END_OF_DAY);
+        return;
+      }
+      converted = fields.toLocalTime();
     } else if (value instanceof Timestamp timestamp) {
       converted = convertTimestamp(index, timestamp, calendar);
     }
@@ -232,8 +240,12 @@ final class PreparedStatementCalls extends StatementCalls {
     return counts;
   }
 
+  /** Before an execution, the type of a column that depends on a parameter is a guess. */
   public ResultSetMetaData getMetaData() throws SQLException {
-    return new ResultMetadataCalls(describeStatement().getMetaData()).getProxy();
+    ResultSet result = getResultSet();
+    return result != null && !result.isClosed()
+        ? result.getMetaData()
+        : new ResultMetadataCalls(describeStatement().getMetaData()).getProxy();
   }
 
   public ParameterMetaData getParameterMetaData() throws SQLException {

@@ -56,15 +56,17 @@ final class ResultSetCalls extends Calls<ResultSet> {
 
   private final ResultSet arrow;
   private final Statement statement;
+  private final RowTimeout timeout;
   private final ResultMetadataCalls metadata;
   private final List<Optional<TimeType>> timeTypes = new ArrayList<>();
   private long rowCount;
   private boolean hasRow;
 
-  ResultSetCalls(ResultSet arrow, Statement statement) throws SQLException {
+  ResultSetCalls(ResultSet arrow, Statement statement, RowTimeout timeout) throws SQLException {
     super(ResultSet.class);
     this.arrow = arrow;
     this.statement = statement;
+    this.timeout = timeout;
     metadata = new ResultMetadataCalls(arrow.getMetaData());
     for (int column = 1; column <= arrow.getMetaData().getColumnCount(); column++) {
       timeTypes.add(metadata.findTimeType(column));
@@ -136,7 +138,7 @@ final class ResultSetCalls extends Calls<ResultSet> {
     int maximumRowCount = statement.getMaxRows();
     hasRow = false;
     if (maximumRowCount == 0 || rowCount < maximumRowCount) {
-      hasRow = arrow.next();
+      hasRow = timeout.awaitRow(arrow);
     }
     rowCount += hasRow ? 1 : 0;
     return hasRow;

@@ -64,18 +64,16 @@ class StatementCalls extends Calls<Statement> {
       startQuery(prepared);
     } else {
       connection.checkWritable();
-      runWrite(prepared, envelope.scriptId());
+      runWrite(prepared, envelope);
     }
     return isQuery;
   }
 
   /** Cancels the call when this thread stops waiting, so that the coordinator sees no client. */
-  private void runWrite(PreparedStatement prepared, String scriptId) throws SQLException {
+  private void runWrite(PreparedStatement prepared, Envelope envelope) throws SQLException {
     try (Context.CancellableContext call = Context.current().withCancellation()) {
       runningWrite = call;
-      updateCount = call.call(prepared::executeLargeUpdate);
-    } catch (Exception e) {
-      throw ArrowFailures.convertWriteFailure(e, scriptId);
+      updateCount = new WriteExecution(connection, call).runWrite(envelope, prepared);
     } finally {
       runningWrite = null;
     }
@@ -83,8 +81,12 @@ class StatementCalls extends Calls<Statement> {
 
   private void startQuery(PreparedStatement prepared) throws SQLException {
     prepared.setQueryTimeout(timeoutSeconds);
+    long startNanos = System.nanoTime();
     try {
-      result = new ResultSetCalls(prepared.executeQuery(), getProxy()).getProxy();
+      ResultSet rows = prepared.executeQuery();
+      result =
+          new ResultSetCalls(rows, getProxy(), new RowTimeout(prepared, timeoutSeconds, startNanos))
+              .getProxy();
     } catch (SQLException | RuntimeException e) {
       // A query that has timed out would keep the connection's thread.
       closeResult();
