@@ -91,6 +91,18 @@ def test_upgrade_restarts_store_pods_only_if_all_are_ready(server):
     assert upgrade_store(3) == "RollingUpdate"
 
 
+def test_known_issue_rendered_chart_waits_for_unready_store_pods(server):
+    store = server.run_program(
+        "helm",
+        *["template", "lake", CHART_DIRECTORY, "--show-only=templates/store.yaml"],
+        "--set=image.repository=stagewrite,store.enabled=true",
+    )
+
+    assert "kind: StatefulSet" in store
+    with pytest.raises(AssertionError):
+        assert "type: OnDelete" in store or "podManagementPolicy: Parallel" not in store
+
+
 @pytest.mark.parametrize(
     ("namespace", "values"),
     [

@@ -182,6 +182,16 @@ final class BaseVersionTest {
     assertIds(0, 0, 1, 1);
   }
 
+  /** An expected failure: no rival has changed the partition, so the overwrite should commit. */
+  @Test
+  void knownIssueOverwriteIsRefusedAfterTheVersionAtTheStartHasExpired() throws Exception {
+    createWriter(spark.range(2).toDF(), "overwrite").partitionBy("id").save(table.toString());
+    restartApplication();
+    runOnOtherThread(() -> appendId(1));
+    runCommand(table, "expire", "--older-than=0s", "--retain-last=1");
+    assertThatThrownBy(() -> overwritePartition(0)).hasMessageContaining("base-version=3");
+  }
+
   /** While a machine is suspended, its wall clock advances and the JVM's uptime does not. */
   @Test
   void keepsACommitThatWasMadeWhileTheDriverWasSuspended() throws Exception {

@@ -1,5 +1,6 @@
 package dev.stagewrite.cluster.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.cluster.api.JobSubmission;
@@ -7,8 +8,11 @@ import dev.stagewrite.cluster.testing.ClusterFixture;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.UserRights;
+import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.TestCatalog;
 import dev.stagewrite.planner.request.QueryRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +61,40 @@ class CatalogUserTest {
       assertThatThrownBy(
               () -> runJob(stranger, QueryRequest.of("other", copy, "FROM invoices", inputs)))
           .hasMessage("User 'eve' may not read " + INVOICES);
+    }
+  }
+
+  /**
+   * An expected failure: Ann's jobs should have no access to a file that was there before her
+   * table.
+   */
+  @Test
+  void knownIssueNewTableGrantsAccessToEarlierFilesAtItsLocation(@TempDir Path directory)
+      throws Exception {
+    Path file =
+        Files.writeString(
+            Files.createDirectories(directory.resolve("lake/billing/invoices/payroll"))
+                .resolve("salaries.csv"),
+            "amount\n7777\n");
+    try (TestCatalog catalog = new TestCatalog(Location.of(directory.resolve("lake")));
+        ClusterFixture cluster = new ClusterFixture(directory)) {
+      cluster.useCatalogs(Catalogs.of(catalog.getProperties()));
+      Coordinator coordinator = cluster.startCoordinator();
+      coordinator.setRightsCheck(rights -> true);
+      cluster.startWorker(1);
+      Location home = cluster.getWarehouse().resolve("_users");
+      UserRights rights = new UserRights("ann", List.of(), List.of(NAMESPACE), home, List.of());
+      Environment environment = cluster.getTable("unused").getEnvironment().withRights(rights);
+      assertThatThrownBy(() -> environment.store().getObject(Location.of(file)))
+          .hasMessageContaining("User 'ann' may not read");
+
+      runJob(
+          coordinator.openSession(rights),
+          QueryRequest.of("create", INVOICES, "SELECT 1 AS id", Map.of()));
+
+      Table table = Table.at(environment, INVOICES);
+      table.loadHead();
+      assertThat(table.getStore().getObject(Location.of(file))).isPresent();
     }
   }
 

@@ -341,6 +341,28 @@ class CoordinatorFailoverTest {
     cluster.assertAllRowsOnce("result", 12);
   }
 
+  /** An expected failure: the successor should list the refused submission too. */
+  @Test
+  void knownIssueStatusOmitsRefusedSubmissionAfterFailover() {
+    Coordinator first = cluster.startCoordinator();
+    Coordinator second = cluster.startCoordinator();
+    cluster.startWorker(2);
+    JobSubmission refused =
+        JobSubmission.of(cluster.createRequest("result", "refused", 1, "SELECT typo FROM events"));
+    assertThatThrownBy(cluster.startJob(refused)::join).hasMessageContaining("typo");
+    JobProgress committed =
+        cluster.startJob(JobSubmission.of(cluster.createRequest("result", 1))).join();
+    first.getProfile(committed.key());
+    assertThat(first.getStatus().jobs()).hasSize(2);
+
+    first.close();
+    waitUntil(() -> !second.getStatus().jobs().isEmpty());
+
+    assertThat(second.getStatus().jobs())
+        .extracting(job -> job.progress().key())
+        .containsExactly(committed.key());
+  }
+
   @Test
   void statusKeepsReplayCountsAcrossFailover() {
     Coordinator first = cluster.startCoordinator();

@@ -14,8 +14,12 @@ import dev.stagewrite.core.Json;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.Environment;
+import dev.stagewrite.core.table.MetadataEditor;
+import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.SnapshotFiles;
+import dev.stagewrite.core.table.StoredChecks;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.parquet.FooterCache;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.statement.SqlRequest;
@@ -259,6 +263,53 @@ class UserAccessTest {
     assertThat(post("bob", "profile", "billing/failed", ",'jobId':'job'").body())
         .contains("isSqlHidden")
         .doesNotContain("4242 ", ":4242}");
+  }
+
+  /** An expected failure: Bob should not see a value of an input that he may not read. */
+  @Test
+  void knownIssueWriterSeesErrorOfAnotherWritersJob() throws Exception {
+    QueryRequest request =
+        QueryRequest.of(
+                "job", warehouse.resolve("reports/failed"), "FROM payroll.salaries", Map.of())
+            .withChecks(List.of("FROM t"));
+    assertThatThrownBy(() -> runJob(ClusterFixture.TOKEN, JobSubmission.of(request)))
+        .hasMessageContaining("its check returned");
+
+    assertThat(post("bob", "progress", "reports/failed", ",'jobId':'job'").body())
+        .contains("amount", "7777");
+  }
+
+  /** An expected failure: the check should be refused, since nothing shows who stored it. */
+  @Test
+  void knownIssueCheckWithoutScopeReadsInputOfAnyWriter() {
+    runSql("bob", "CREATE TABLE reports.checked AS SELECT 1::BIGINT AS total");
+    Table table = cluster.getTable("reports/checked");
+    TableHead head = table.loadHead();
+    MetadataEditor editor = new MetadataEditor(table, head);
+    editor.setProperties(Map.of(StoredChecks.PROPERTY_PREFIX + "unscoped", "FROM source"));
+    PointerUpdate update = table.prepareUpdate(head);
+    table.writeMetadata(update, editor);
+    assertThat(table.applyUpdate(update)).isTrue();
+    QueryRequest request =
+        QueryRequest.of(
+            "job",
+            table.getLocation(),
+            "SELECT count(*) AS total FROM source",
+            Map.of("source", List.of(warehouse.resolve("payroll/salaries"))));
+
+    assertThatThrownBy(() -> runJob(ClusterFixture.TOKEN, JobSubmission.of(request)))
+        .hasMessageContainingAll("its check returned", "amount", "7777");
+  }
+
+  /** An expected failure: a named user should need a right for the highest priority. */
+  @Test
+  void knownIssueUserSetsAnyPriority() {
+    QueryRequest request =
+        QueryRequest.of("job", warehouse.resolve("reports/urgent"), "SELECT 1 AS id", Map.of());
+
+    runJob("bob", JobSubmission.of(request).withPriority(Integer.MAX_VALUE));
+
+    assertThat(cluster.getTable("reports/urgent").findHead()).isPresent();
   }
 
   @Test
