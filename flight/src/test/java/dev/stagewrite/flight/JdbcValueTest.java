@@ -202,6 +202,22 @@ class JdbcValueTest {
   }
 
   @Test
+  void failedBatchSaysHowManyStatementsAreCommitted() throws SQLException {
+    runUpdate(connection, "CREATE TABLE shop.counter AS SELECT 0 AS total");
+    try (PreparedStatement update =
+        connection.prepareStatement("UPDATE shop.counter SET total = total + CAST(? AS INTEGER)")) {
+      for (String amount : List.of("1", "10", "invalid", "100")) {
+        update.setString(1, amount);
+        update.addBatch();
+      }
+
+      assertThatThrownBy(update::executeBatch)
+          .hasMessageContainingAll("The first 2 of the batch's 4", "published nothing");
+    }
+    assertThat(queryRows(connection, "FROM shop.counter")).containsExactly("11");
+  }
+
+  @Test
   void gettersRefuseAValueThatTheirTypeLacks() throws SQLException {
     try (Statement statement = connection.createStatement()) {
       ResultSet result =
