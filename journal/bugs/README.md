@@ -161,6 +161,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [dbt-full-refresh-through-ancestor](dbt-full-refresh-through-ancestor.md) | dbt doubled a day after a full refresh through another model |
 | [dbt-ignored-settings](dbt-ignored-settings.md) | The adapter ignored settings of dbt |
 | [dbt-ignores-early-abort](dbt-ignores-early-abort.md) | dbt appended although an operator had aborted its job |
+| [dbt-macro-hides-full-refresh](dbt-macro-hides-full-refresh.md) | A macro hid a full refresh from a dbt append |
 | [dbt-repeated-append](dbt-repeated-append.md) | A dbt append without `job_id` can double its rows (open) |
 | [dbt-repeated-hook-deletes-rows](dbt-repeated-hook-deletes-rows.md) | A repeated dbt append ran its `DELETE` hook, and appended nothing |
 | [dbt-seed-types](dbt-seed-types.md) | A seed lost decimal places and offsets |
@@ -220,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [filter-below-distinct-on](filter-below-distinct-on.md) | A filter ran before DISTINCT ON |
 | [first-loads-conflict](first-loads-conflict.md) | Loads of different days conflicted on a new table |
 | [first-row-after-spill](first-row-after-spill.md) | any_value and DISTINCT ON chose a later row after a spill |
+| [flight-client-details](flight-client-details.md) | Flight SQL clients: a wrong time, an endless query and missing metadata |
 | [flight-nested-values](flight-nested-values.md) | Two faults of nested values in Flight results |
 | [followers-fill-reserve](followers-fill-reserve.md) | A leader filled the disks of both followers |
 | [foreign-table-behind-listing](foreign-table-behind-listing.md) | `drop` and `gc` deleted another engine's metadata after an incomplete listing |
@@ -265,8 +267,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [intact-object-lost](intact-object-lost.md) | An intact object was reported as lost |
 | [interrupted-copy-not-droppable](interrupted-copy-not-droppable.md) | drop refused an interrupted first copy |
 | [invalid-json-names-no-column](invalid-json-names-no-column.md) | The error for invalid JSON named no column |
+| [jdbc-abort-finds-no-job](jdbc-abort-finds-no-job.md) | `job abort` found no job after SQL state 08007 |
 | [jdbc-driver-changes-values](jdbc-driver-changes-values.md) | Arrow's JDBC driver changed values and repeated writes |
 | [jdbc-failed-write-commits](jdbc-failed-write-commits.md) | A JDBC write committed after its client had got an error, or had gone |
+| [jdbc-write-fails-for-replaced-view](jdbc-write-fails-for-replaced-view.md) | A JDBC write failed if its view was replaced during its staging |
 | [job-commit-of-published-job-is-invalid](job-commit-of-published-job-is-invalid.md) | `job commit` exits 2 for a published job while its catalog answers 401 |
 | [job-id-of-another-user](job-id-of-another-user.md) | A second user's write with the same job id published nothing, or stopped the first user's job |
 | [job-ids-after-rename](job-ids-after-rename.md) | A renamed catalog table forgot its job ids |
@@ -365,6 +369,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [published-job-exits-as-invalid](published-job-exits-as-invalid.md) | A published job exited as invalid input |
 | [puffin-footer-unverified](puffin-footer-unverified.md) | A damaged Puffin footer passed verify and copy |
 | [pyiceberg-cannot-change-table](pyiceberg-cannot-change-table.md) | pyiceberg could not delete from a catalog table after a job had written it |
+| [python-ignores-defect](python-ignores-defect.md) | Python reported success for a version with a defect |
 | [python-paused-coordinator](python-paused-coordinator.md) | An Airflow task waited for a paused coordinator |
 | [python-refusal-forgets-submission](python-refusal-forgets-submission.md) | A refused `run_job` hid the outcome of `submit_job` |
 | [python-resend-after-drop](python-resend-after-drop.md) | Python sent the job of a dropped table again |
@@ -406,6 +411,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [required-column-metrics](required-column-metrics.md) | `FileMetrics.ofParquet` accepted a NULL in a required column |
 | [required-nested-null](required-nested-null.md) | `FileMetrics.ofParquet` accepted a NULL in a required nested field |
 | [rerun-after-renamed-column](rerun-after-renamed-column.md) | A rerun reported a mismatch after another engine renamed a column |
+| [resent-rollback-undoes-next-table](resent-rollback-undoes-next-table.md) | A resent `rollback` undid an insert of the next table |
 | [respelled-manifest-paths](respelled-manifest-paths.md) | A commit respelled another engine's manifest paths |
 | [rest-requirements](rest-requirements.md) | Two races that no REST requirement covers (open) |
 | [restart-ignored](restart-ignored.md) | `--restart` was ignored during planning or a check |

@@ -61,6 +61,25 @@ def test_resent_rollback_spares_the_next_table(cluster, client, table, monkeypat
     assert cluster.read_rows(table) == [[1], [2]]
 
 
+def test_known_issue_resent_rollback_without_table_uuid_spares_the_next_table(
+    cluster, client, table
+):
+    name = table.rsplit("/", 1)[1]
+    script = f"CREATE TABLE {name} AS SELECT 1 AS id; INSERT INTO {name} VALUES (2)"
+    client.run_sql(script)
+    invoices = client.get_table(table)
+    request = {"version": 1, "baseVersion": 2}
+    invoices._call_operation("rollback", request, stagewrite.RollbackReport)
+    client.run_sql(f"DROP TABLE {name}; {script}")
+    assert cluster.read_rows(table) == [[1], [2]]
+
+    invoices._call_operation("rollback", request, stagewrite.RollbackReport)
+
+    rows = cluster.read_rows(table)
+    with pytest.raises(AssertionError):
+        assert rows == [[1], [2]]
+
+
 def test_missing_table_and_read_token_are_refused(cluster, client, table):
     with pytest.raises(stagewrite.InvalidInputError, match="No table"):
         client.get_table(table).collect_garbage()
