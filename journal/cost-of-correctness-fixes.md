@@ -44,3 +44,26 @@ The same measurement of `2344a8e5`, in which DuckDB's operators cache no rows:
 | 4 layouts, geometric mean | 3.47, 3.45, 3.83 | 3.56, 3.59, 3.60 | 1.03 |
 
 The times are about those of `e7354b73`; the first ratio fell because `c601b19` was slower. The other two are within the variation.
+
+## Adoption, read confirmations and the later query fixes
+
+bd190309 and e2dc15a1 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores. During the first run of bd190309 its virtual CPUs waited 25 s for their host, and otherwise under 4 s.
+
+```sh
+bin/benchmark suite --scale 0.2 --stores 1 --cores 24 --engines stagewrite --queries nightly,q21,q4 --runs 3
+bin/benchmark store --runs 1 --seconds 3 --jit-seconds 20
+```
+
+| Measure | bd190309 | e2dc15a1 |
+|---|---|---|
+| Nightly suite, geometric mean in seconds | 0.758, 0.725, 0.684 | 0.678, 0.701, 0.694 |
+| `temperature_alerts` | 0.91, 0.83, 0.78 | 0.63, 0.78, 0.74 |
+| `upsert_with_union` | 2.34, 2.31, 2.22 | 2.38, 2.43, 2.33 |
+| TPC-H 21 | 0.97, 1.01, 1.00 | 1.03, 1.05, 0.95 |
+| Store, 1 KB: thousand PUTs a second | 18.1, 17.1, 18.2 | 18.6, 16.6, 18.0 |
+| Store, 1 KB: thousand GETs a second | 52.1, 48.7, 51.9 | 56.3, 49.2, 57.8 |
+| Store, 36 MB: MB/s written | 795, 866, 882 | 848, 898, 886 |
+| Store, 36 MB: MB/s read | 3,024, 3,342, 3,674 | 3,042, 3,356, 3,317 |
+
+The mean is within the old range. `temperature_alerts` is faster in each pair, since [the guard of JSON numbers is cheaper](json-number-guard-cost.md). `upsert_with_union` is 2 to 5% slower in each pair, for no known reason.
+The store had 192 concurrent requests; one client alone was not timed.
