@@ -13,7 +13,8 @@
 - One `DELETE` hid the previous job, so the type was `int` again.
 
 **Fix.** `EmptyColumnTypes` gives a column its previous type only if the job is refused without it, or would change a table's column to another type than text. It starts from all
-previous types, and drops each one without which the plan is no worse. So `code` stays untyped beside a typed `due_on`. That takes one planning pass for each newly empty column, on such nights only.
+previous types, and drops each one without which the plan is no worse. So `code` stays untyped beside a typed `due_on`. It drops them by bisection: one pass
+for each column took 37 s for 300 empty columns, as an independent tester (a model) found. While the job is refused, a group whose omission leaves the error unchanged is not divided.
 The previous job is the latest with that input among 100 versions, and a check gets the types of its job's plan.
 
-**Test.** `TableTypesTest.overwriteAndCheckUseTypeOfPreviousJobForEmptyColumn` and `overwriteReplacesEmptyColumnOfFormerIntegersWithText`, and `InferredTypeTest.emptyColumnKeepsTypeOfTableAfterDelete`.
+**Test.** `TableTypesTest.overwriteAndCheckUseTypeOfPreviousJobForEmptyColumn`, `overwriteReplacesEmptyColumnOfFormerIntegersWithText` and `wideInputIsNotPlannedForEachEmptyColumn`, and `InferredTypeTest.emptyColumnKeepsTypeOfTableAfterDelete`.

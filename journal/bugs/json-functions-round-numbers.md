@@ -33,6 +33,9 @@ In `json_object(...)::JSON`, which the guard of a wildcard lookup also writes, D
 a cast, a dot and a subscript test `typeof` of their operand. A cast to `VARIANT` has no place for the text, and the parts of a struct in a lambda are unknown. Both fail on a number that a `DOUBLE` would round.
 A constructor took the guard of a cast in its operand for its own.
 
+Another independent tester (a model) found two faults in a lambda. The check of a struct took a tracking number or a digest in a text field for a JSON number; it now fails only on a number that `to_json` of the struct lacks.
+A wildcard, a list of paths and a dot on an outer column still rounded, and so did a computed path. A constant path is now bound by itself, which shows whether it returns a list.
+
 [A native function](../json-number-guard-cost.md) has since replaced the regular expression.
 
 **Test.** The `json_functions` cases of `rewrites.txt`, `JsonNumberGuardTest`, and `AssignmentTest.mapOfTextGetsNumbersOfJsonValue`.

@@ -12,4 +12,7 @@ its operand, and skipped it, or rewrote the outer of two equal casts.
 
 **Also.** The check of a stored text on its way to `TIMESTAMPTZ` lies in a generated lambda, which no rule edits, so it lost the minutes of `UTC+05:30`. So did the implicit cast in a comparison. Both now replace the prefix.
 
-**Test.** `AssignmentTest.everyStatementAppliesRulesToItsValue`, and the casts in `JsonNumberGuardTest`.
+**Regression.** An independent tester (a model) found that such a comparison was refused as a `GROUP BY` expression, and so was the implicit cast of a struct with JSON. The plan locates only the key,
+so the select item was not rewritten with it. `BoundForms.matchCastOperands` also finds the operand in each copy of its parent.
+
+**Test.** `AssignmentTest.everyStatementAppliesRulesToItsValue` and `implicitCastIsGuardedInEachCopyOfKey`, and the casts in `JsonNumberGuardTest`.

@@ -1,6 +1,6 @@
 # A cast to text prints the inferred number
 
-**Found by** an independent tester (a model). **Open** for a statement that also uses the column as a number.
+**Found by** an independent tester (a model). **Open** for a concatenation, and for a statement that also uses the column as a number.
 
 **Symptom.** `code::VARCHAR` of the CSV cells `8471.3` and `8471.41` gives `8471.30`. The scale depends on the other cells, so a second tester's `MERGE` on that
 text stored the key `8471.3` on one night, and a duplicate `8471.30` on the next.
@@ -12,13 +12,17 @@ text stored the key `8471.3` on one night, and a duplicate `8471.30` on the next
 - Read it twice, as text for the cast and typed for all else. Not tried. Above `GROUP BY rate`, one group would have two texts, and keys that earlier loads stored would no longer match.
 - Refuse each cast or concatenation of a column whose numbers have different scales. That stops `'EUR ' || amount` on the first night with `7.5` beside `7.25`.
 
-**Fix.** The last option, for a statement whose only use of the column is its text. Nothing there says that it is an amount, so the file is ambiguous. The plan lists the column in
+**Fix.** The last option, for a plain cast whose text is stored, returned or tested for equality, if the statement does not use the number. Nothing there says that it is an amount, so the file is ambiguous. The plan lists the column in
 `canonicalPaths`, and a worker fails on the first value whose digits would change, inside or outside the sample. No statement that succeeds changes its text, so stored keys still match.
 A statement that also stores, sums or groups the number keeps working, as a row hash beside its amounts must. Its text still has the night's scale.
+
+**Too wide at first.** The first version failed on any conversion to text. Another independent tester (a model) showed that this stopped ordinary loads at `12.5` beside `7.25`:
+`md5(concat_ws('|', id, amount))`, a cast back to a number, an unused subquery column, and even `amount::DECIMAL(18,2)::VARCHAR`, because DuckDB drops a cast to the inferred type.
+The check also added about a quarter to the CPU time of a concatenation. `OriginTracer` now follows the text of a cast to its use, and [sees a dropped cast](list-function-alters-stored-value.md).
 
 In a JSON input with `error-column`, such a value had become an error row. It now fails the job, as in CSV.
 
 **Refused comparisons.** DuckDB does not bind `IN (subquery)`, `coalesce` or `CASE` of a number and text, so `TextRetyper` saw no plan. After that error it binds the statement with
 untyped NULLs for the inferred numbers, which shows those that lie beside text, and then with text for them, which shows any conflicting use.
 
-**Test.** `InferredTypeTest.textOfCodeDoesNotDependOnOtherCells`, `respelledCodeIsNoErrorRow` and `numberBesideTextKeepsItsCharacters`. `known-issues/selected_cast_respells_code.py` shows what remains.
+**Test.** `InferredTypeTest.textOfCodeDoesNotDependOnOtherCells`, `computedTextOfAmountHasScaleOfItsType`, `respelledCodeIsNoErrorRow` and `numberBesideTextKeepsItsCharacters`. `known-issues/selected_cast_respells_code.py` shows what remains.

@@ -9,6 +9,10 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.StagewriteScalarFunction;
@@ -25,6 +29,11 @@ public enum JsonNumberFunction implements StagewriteScalarFunction {
   MARK_LONG,
   /** Marks no number, but fails on one that a DOUBLE rounds. */
   REFUSE_ROUNDED,
+  /**
+   * Takes the text of a struct or list, and its conversion to JSON. Fails on a number that the
+   * conversion has rounded. The digits of a string field occur in both.
+   */
+  REFUSE_LOST,
   /** Restores the numbers of a marked document, or of the content of a marked string. */
   REMOVE_MARKERS;
 
@@ -39,6 +48,10 @@ public enum JsonNumberFunction implements StagewriteScalarFunction {
 
   /** A DOUBLE holds 15 digits. This length also counts the point. */
   private static final int EXACT_LENGTH = 16;
+
+  /** Also matches an escape, whose digits are no part of a number. */
+  private static final Pattern NUMBER_PATTERN =
+      Pattern.compile("\\\\u\\p{XDigit}{4}|(\\d++(?:\\.\\d++)?(?:[eE][-+]?\\d{1,9})?)");
 
   /** Returns the name by which SQL calls the function. */
   public String getSqlName() {
@@ -60,6 +73,8 @@ public enum JsonNumberFunction implements StagewriteScalarFunction {
       marked.size = 0;
       if (!documents.isNull(row) && this == REMOVE_MARKERS) {
         removeMarkers(documents.getString(row), marked);
+      } else if (!documents.isNull(row) && this == REFUSE_LOST) {
+        checkConversion(documents.getString(row), arguments.get(1).getString(row));
       } else if (!documents.isNull(row)) {
         markDocument(documents.getString(row), marked);
       }
@@ -146,13 +161,35 @@ public enum JsonNumberFunction implements StagewriteScalarFunction {
                           0,
                           TINY_PREFIX.length)));
       case MARK_LONG -> length > EXACT_LENGTH;
-      case REFUSE_ROUNDED, REMOVE_MARKERS -> false;
+      case REFUSE_ROUNDED, REFUSE_LOST, REMOVE_MARKERS -> false;
     };
   }
 
+  private static void checkConversion(byte[] value, byte[] document) {
+    Map<String, Long> keptCounts = countLongNumbers(document);
+    countLongNumbers(value)
+        .forEach(
+            (number, count) -> {
+              if (count > keptCounts.getOrDefault(number, 0L)) {
+                checkNumber(number);
+              }
+            });
+  }
+
+  private static Map<String, Long> countLongNumbers(byte[] text) {
+    return NUMBER_PATTERN
+        .matcher(new String(text, ISO_8859_1))
+        .results()
+        .flatMap(match -> Stream.ofNullable(match.group(1)))
+        .filter(
+            number ->
+                number.length() > EXACT_LENGTH || number.contains("e") || number.contains("E"))
+        .collect(Collectors.groupingBy(number -> number, Collectors.counting()));
+  }
+
   private static void checkNumber(String text) {
-    if (!text.matches("\\d+(\\.\\d+)?([eE][-+]?\\d{1,9})?")) {
-      // The document is the text of a struct, whose other fields need not be numbers.
+    if (!NUMBER_PATTERN.matcher(text).matches()) {
+      // BigDecimal cannot hold its exponent.
       return;
     }
     BigDecimal number = new BigDecimal(text);

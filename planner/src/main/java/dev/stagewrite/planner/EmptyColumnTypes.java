@@ -16,12 +16,10 @@ import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.planner.source.InputSource;
 import dev.stagewrite.planner.source.TextSource;
 import dev.stagewrite.planner.source.UnprunedInputs;
-import dev.stagewrite.sql.syntax.InvalidInputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -47,6 +45,21 @@ final class EmptyColumnTypes {
 
   /** The previous type of a column without a value. */
   private record Candidate(String inputName, Column column) {}
+
+  /**
+   * The result of planning with {@code candidates}.
+   *
+   * @param refusal the first line of the error; empty if the job is accepted
+   */
+  private record Trial(List<Candidate> candidates, Set<String> retypedNames, String refusal) {
+    boolean isAccepted() {
+      return refusal.isEmpty();
+    }
+
+    boolean isAtLeastAsGoodAs(Trial other) {
+      return isAccepted() && (!other.isAccepted() || other.retypedNames.containsAll(retypedNames));
+    }
+  }
 
   private EmptyColumnTypes(
       TableIdentity identity, Map<String, InputSource> sources, Supplier<JobDefinition> planner) {
@@ -84,33 +97,49 @@ final class EmptyColumnTypes {
       if (e.getCode() != ErrorCode.INVALID_INPUT) {
         throw e;
       }
-      return planWithTypes(selectCandidates());
+      return planWithTypes(selectCandidates().candidates());
     }
     Set<String> retypedNames = listRetypedColumns(untyped);
     if (retypedNames.isEmpty()) {
       return untyped;
     }
-    List<Candidate> candidates = selectCandidates();
+    Trial selected = selectCandidates();
     return planWithTypes(
-        findRetypedColumns(candidates).filter(retypedNames::containsAll).isPresent()
-            ? candidates
+        selected.isAccepted() && retypedNames.containsAll(selected.retypedNames())
+            ? selected.candidates()
             : List.of());
   }
 
   /** Omits each type that the job does not need: it could fail {@code coalesce(code, 'none')}. */
-  private List<Candidate> selectCandidates() {
-    List<Candidate> selected = listCandidates();
-    Optional<Set<String>> retypedNames = findRetypedColumns(selected);
-    for (Candidate candidate : List.copyOf(selected)) {
-      List<Candidate> others = selected.stream().filter(other -> !other.equals(candidate)).toList();
-      Optional<Set<String>> otherNames = findRetypedColumns(others);
-      if (otherNames.isPresent()
-          && (retypedNames.isEmpty() || retypedNames.get().containsAll(otherNames.get()))) {
-        selected = others;
-        retypedNames = otherNames;
-      }
+  private Trial selectCandidates() {
+    Trial trial = runTrial(listCandidates());
+    if (!trial.isAccepted()) {
+      trial = omitCandidates(trial, trial.candidates());
     }
-    return selected;
+    return trial.isAccepted() ? omitCandidates(trial, trial.candidates()) : trial;
+  }
+
+  /**
+   * Returns {@code current} without the members of {@code group} that it does not need. This
+   * bisects, because a job needs few of a wide input's types.
+   */
+  private Trial omitCandidates(Trial current, List<Candidate> group) {
+    if (group.isEmpty()) {
+      return current;
+    }
+    Trial reduced =
+        runTrial(current.candidates().stream().filter(other -> !group.contains(other)).toList());
+    if (reduced.isAtLeastAsGoodAs(current)) {
+      return reduced;
+    }
+    // If the refusal is the same, then no type of the group causes it.
+    if (group.size() == 1
+        || (!reduced.isAccepted() && reduced.refusal().equals(current.refusal()))) {
+      return current;
+    }
+    int middle = group.size() / 2;
+    return omitCandidates(
+        omitCandidates(current, group.subList(0, middle)), group.subList(middle, group.size()));
   }
 
   private List<Candidate> listCandidates() {
@@ -155,9 +184,16 @@ final class EmptyColumnTypes {
     return planned.equals(candidates) ? job : planWithTypes(planned);
   }
 
-  /** Returns empty if the job is refused with {@code candidates}. */
-  private Optional<Set<String>> findRetypedColumns(List<Candidate> candidates) {
-    return InvalidInputs.tryCompute(() -> listRetypedColumns(planWithTypes(candidates)));
+  private Trial runTrial(List<Candidate> candidates) {
+    try {
+      return new Trial(candidates, listRetypedColumns(planWithTypes(candidates)), "");
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      // The other lines have hints, which list the untyped columns.
+      return new Trial(candidates, Set.of(), e.toString().lines().findFirst().orElseThrow());
+    }
   }
 
   /** Returns the table's columns to which {@code job} gives another type, other than text. */

@@ -6,12 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableIdentity;
+import dev.stagewrite.plan.Session;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.planner.source.UnprunedInputs;
 import dev.stagewrite.query.inspect.TableQuery;
 import dev.stagewrite.query.inspect.TableVerifier;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The types of an existing table apply to the next run. */
 class TableTypesTest extends QueryTestBase {
@@ -33,6 +44,36 @@ class TableTypesTest extends QueryTestBase {
           .isEqualTo("[{type=DATE, code=%s}]".formatted(cells.equals(",") ? "none" : "12"));
       assertThat(queryRows(job, check)).isEqualTo("[]");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"amount", "due_on + 30", "year(due_on) + length(code)"})
+  void wideInputIsNotPlannedForEachEmptyColumn(String value) {
+    int columnCount = 64;
+    String header =
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> ",c" + index)
+            .collect(Collectors.joining("", "amount,due_on,code", "\n"));
+    String sql = "SELECT %s AS result FROM feed".formatted(value);
+    fixture.addCsvInput("feed", header + "1.25,2026-01-31,12" + ",5".repeat(columnCount) + "\n");
+    Table table = runRequest(createRequest(sql.replace("length(code)", "code"))).getTable();
+    fixture.addCsvInput("feed", header + "1.255,," + ",".repeat(columnCount) + "\n");
+    Job reader = fixture.openJob(fixture.createRequest("SELECT amount FROM feed"));
+    Map<String, InputSource> sources =
+        new TreeMap<>(Map.of("feed", new UnprunedInputs(reader).openInput("feed").orElseThrow()));
+    AtomicInteger planCount = new AtomicInteger();
+
+    EmptyColumnTypes.planWithFallback(
+        new TableIdentity(table, table.findHead()),
+        sources,
+        sources,
+        inputs -> {
+          planCount.incrementAndGet();
+          return new QueryPlanner(fixture.getEnvironment())
+              .defineQuery(createRequest(sql).withInputs(Map.of()), new Session("UTC", 0), inputs);
+        });
+
+    assertThat(planCount.get()).isBetween(2, columnCount / 2);
   }
 
   @Test

@@ -468,6 +468,28 @@ class AssignmentTest extends AssignmentTestBase {
         .isEqualTo("[[" + expected + ", 3]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CASE WHEN promised_at = arrived_at THEN promised_at END | 2027-03-01 10:00:00 UTC+05:30
+          upper(promised_at) = arrived_at                         | true
+          arrived_at IN (promised_at, promised_at)                | true
+          ({'a': document::JSON} ->> '$.a.n')                     | 0.10
+          """)
+  void implicitCastIsGuardedInEachCopyOfKey(String key, String expected) {
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t AS SELECT '2027-03-01 10:00:00 UTC+05:30' AS promised_at,
+                  TIMESTAMPTZ '2027-03-01 04:30:00Z' AS arrived_at, '{"n": 0.10}' AS document;
+                SELECT %1$s, count(*) FROM ns.t GROUP BY %1$s HAVING (%1$s) IS NOT NULL ORDER BY %1$s"""
+                    .formatted(key)))
+        .isEqualTo("[[%s, 1]]".formatted(expected));
+  }
+
   @Test
   void storesJsonStringsAndEmptyMaps() throws IOException {
     writeFeed("jsonl", "{\"v\": \"123\", \"m\": {}}\n{\"v\": \"hello\", \"m\": {}}");

@@ -21,8 +21,9 @@ class InferredTypeTest extends AssignmentTestBase {
   @ValueSource(
       strings = {
         "CREATE TABLE ns.u AS SELECT code::VARCHAR AS code FROM feed; FROM ns.u",
-        "INSERT INTO ns.t SELECT concat('', code) FROM feed; FROM ns.t",
-        "MERGE INTO ns.t USING feed ON t.code = '' || feed.code WHEN NOT MATCHED THEN INSERT VALUES ('' || feed.code); FROM ns.t",
+        "INSERT INTO ns.t SELECT code::VARCHAR FROM feed; FROM ns.t",
+        "MERGE INTO ns.t USING feed ON t.code = feed.code::VARCHAR WHEN NOT MATCHED THEN INSERT VALUES (feed.code::VARCHAR); FROM ns.t",
+        "SELECT '8471.3' FROM feed WHERE code::VARCHAR = '8471.3'",
         "SELECT code::VARCHAR FROM feed"
       })
   void textOfCodeDoesNotDependOnOtherCells(String sql) throws IOException {
@@ -57,6 +58,53 @@ class InferredTypeTest extends AssignmentTestBase {
                 INSERT INTO ns.t FROM feed;
                 SELECT depot, length(note) FROM ns.t ORDER BY id"""))
         .isEqualTo("[[7, 1], [null, 1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO ns.t FROM feed WHERE depot IS NOT NULL",
+        "INSERT INTO ns.t FROM feed WHERE NOT (depot IS NULL)",
+        "MERGE INTO ns.t USING feed USING (id) WHEN NOT MATCHED AND feed.depot IS NOT NULL THEN INSERT"
+      })
+  void quotedBlankIsNotNullForCondition(String sql) throws IOException {
+    writeFeed("csv", "id,depot\n1,\"007\"\n2,\" \"\n");
+    run("CREATE TABLE ns.t (id BIGINT, depot INTEGER)");
+
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("'depot' has the value  ,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "amount::DECIMAL(18, 2)::VARCHAR",
+        "concat('', amount::DECIMAL(18, 2))",
+        "(SELECT fixed || '' FROM (SELECT amount::DECIMAL(18, 2) AS fixed))",
+        "[x::DECIMAL(18, 2)::VARCHAR FOR x IN [amount]][1]",
+        "concat_ws('|', amount)",
+        "'' || amount::VARCHAR",
+        "TRY_CAST(amount::VARCHAR AS DECIMAL(18, 2))",
+        "(SELECT text FROM (SELECT amount || '' AS text, amount::VARCHAR AS unused))"
+      })
+  void computedTextOfAmountHasScaleOfItsType(String label) throws IOException {
+    writeFeed("csv", "id,amount\n1,12.5\n2,7.25\n");
+
+    assertThat(run("SELECT %s FROM feed ORDER BY id".formatted(label)))
+        .isEqualTo("[[12.50], [7.25]]");
+  }
+
+  @Test
+  void castInLambdaIsComputed() throws IOException {
+    writeFeed("jsonl", "{\"times\": [\"2027-01-05T10:00:00\"], \"prices\": [9.5, 10.25]}\n");
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t (times VARCHAR[], labels VARCHAR[], amounts DECIMAL(9, 1)[]);
+                INSERT INTO ns.t SELECT [x::VARCHAR FOR x IN times], [x::VARCHAR FOR x IN prices],
+                  [x::DOUBLE FOR x IN prices] FROM feed;
+                SELECT times[1], labels[1], amounts[2] FROM ns.t"""))
+        .isEqualTo("[[2027-01-05 10:00:00, 9.50, 10.3]]");
   }
 
   @Test
@@ -101,6 +149,8 @@ class InferredTypeTest extends AssignmentTestBase {
     assertThatThrownBy(() -> run(sql.formatted("month"))).hasMessageContaining("month=01");
     assertThat(run(sql.formatted("lpad(month::VARCHAR, 2, '0')")))
         .isEqualTo("[[1, 01, 1], [1, 02, 2]]");
+    assertThat(run("DELETE FROM ns.t;" + sql.formatted("month::BIGINT")))
+        .isEqualTo("[[1, 1, 1], [1, 2, 2]]");
   }
 
   @Test

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 /**
  * One source of an expression's values.
  *
- * @param path for a stored value, its input's name, and the folded names of its column and fields
+ * @param path for a stored value or its text, its input's name, and the folded names of its column
+ *     and fields
  * @param position the folded names of the fields of the expression's value in which it lies
  * @param isText whether it was text before any implicit cast
  */
@@ -21,6 +22,10 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
   enum Kind {
     /** A column of an input, or a part of one. */
     STORED,
+    /** A stored value that the query casts to its own type, which the query thus confirms. */
+    RECAST,
+    /** The text to which the query casts a stored value. It counts as computed. */
+    FORMATTED,
     LITERAL,
     COMPUTED
   }
@@ -38,7 +43,19 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
   }
 
   boolean isStored() {
-    return kind == Kind.STORED;
+    return kind == Kind.STORED || kind == Kind.RECAST;
+  }
+
+  /** Returns this origin after an explicit cast to the value's own type. */
+  Origin confirmType() {
+    return isStored() ? new Origin(Kind.RECAST, path, position, isText) : this;
+  }
+
+  /** Returns the origin of the text to which an explicit cast converts the value. */
+  Origin formatAsText() {
+    return kind == Kind.STORED && position.isEmpty()
+        ? new Origin(Kind.FORMATTED, path, position, /* isText= */ true)
+        : of(Kind.COMPUTED, /* isText= */ true);
   }
 
   /** Returns this origin for a value that has the previous one as its field {@code name}. */

@@ -49,10 +49,12 @@ final class OriginTracer {
   private final Set<Origin> operandOrigins = new HashSet<>();
   private final Set<Origin> formattedOrigins = new HashSet<>();
   private final Set<Origin> documentOrigins = new HashSet<>();
+  private final Set<Origin> nullTestedOrigins = new HashSet<>();
   private final List<Set<Origin>> resultOrigins;
 
-  /** Traces {@code query}, which must bind. */
-  OriginTracer(AnalysisContext query) {
+  /** Traces {@code original}, which must bind. */
+  OriginTracer(AnalysisContext original) {
+    AnalysisContext query = CastMarkers.markCasts(original);
     inputs = query.getInputs();
     castSpans =
         query.findNodes(SqlExpression.Cast.class).stream()
@@ -111,6 +113,11 @@ final class OriginTracer {
   /** Returns the structs and lists that are converted to JSON, as the operator ->> does. */
   Set<Origin> getDocumentOrigins() {
     return documentOrigins;
+  }
+
+  /** Returns the operands of IS NULL and IS NOT NULL. */
+  Set<Origin> getNullTestedOrigins() {
+    return nullTestedOrigins;
   }
 
   private List<Set<Origin>> traceOperator(BoundOperator operator) {
@@ -253,6 +260,10 @@ final class OriginTracer {
           ? Set.of()
           : Set.of(Origin.of(Origin.Kind.LITERAL, node.type().isText()));
     }
+    Optional<BoundExpression> markedCast = CastMarkers.findMarkedCast(node);
+    if (markedCast.isPresent()) {
+      return traceExplicitCast(markedCast.get(), row);
+    }
     if (node.form() instanceof BoundExpression.WindowCall window) {
       addOperands(window.orderKeys(), row);
       addOperands(window.argumentOrderKeys(), row);
@@ -274,6 +285,31 @@ final class OriginTracer {
             ? node.operands().subList(1, node.operands().size())
             : node.operands();
     return traceCall(node, traceExpressions(operands, row));
+  }
+
+  /** {@code cast} is the operand itself if that has the cast's type. */
+  private Set<Origin> traceExplicitCast(BoundExpression cast, List<Set<Origin>> row) {
+    if (cast.isCast()) {
+      return traceCast(cast, traceExpression(cast.getOperand(0), row), /* isImplicit= */ false);
+    }
+    return traceExpression(cast, row).stream().map(Origin::confirmType).collect(Collectors.toSet());
+  }
+
+  private Set<Origin> traceCast(BoundExpression cast, Set<Origin> origins, boolean isImplicit) {
+    BoundType source = cast.getOperand(0).type();
+    if (cast.type().alias().equals("JSON") && !source.children().isEmpty()) {
+      documentOrigins.addAll(origins);
+    } else if (isImplicit) {
+      return origins.stream()
+          .map(origin -> origin.convertType(source, cast.type()))
+          .collect(Collectors.toSet());
+    } else if (isTextCast(cast) && !origins.isEmpty()) {
+      formattedOrigins.addAll(origins);
+      return origins.stream().map(Origin::formatAsText).collect(Collectors.toSet());
+    } else {
+      operandOrigins.addAll(origins);
+    }
+    return describeComputed(cast);
   }
 
   /** The body reads its parameters in reverse order, and then the operands after the lambda. */
@@ -425,16 +461,8 @@ final class OriginTracer {
     if (parts.isPresent()) {
       return parts.get();
     }
-    if (node.isCast()
-        && node.type().alias().equals("JSON")
-        && !node.getOperand(0).type().children().isEmpty()) {
-      documentOrigins.addAll(operands.get(0));
-      return describeComputed(node);
-    }
-    if (node.isCast() && isImplicitCast(node)) {
-      return operands.get(0).stream()
-          .map(origin -> origin.convertType(node.getOperand(0).type(), node.type()))
-          .collect(Collectors.toSet());
+    if (node.isCast()) {
+      return traceCast(node, operands.get(0), isImplicitCast(node));
     }
     if (node.isCall("json_extract")
         && SUBSCRIPT_PATTERN.matcher(node.getOperand(1).getConstantText()).lookingAt()) {
@@ -485,11 +513,11 @@ final class OriginTracer {
       equatedOrigins.add(compareValues(operands));
     } else if (node.isCall("count")) {
       operands.forEach(textOperandOrigins::addAll);
-    } else if (!node.isConstruct("OPERATOR_IS_NULL") && !node.isConstruct("OPERATOR_IS_NOT_NULL")) {
+    } else if (node.isConstruct("OPERATOR_IS_NULL") || node.isConstruct("OPERATOR_IS_NOT_NULL")) {
+      operands.forEach(nullTestedOrigins::addAll);
+    } else {
       for (int index = 0; index < operands.size(); index++) {
-        boolean isFormatted =
-            isTextCast(node)
-                || (!node.form().name().isEmpty() && isTextCast(node.getOperand(index)));
+        boolean isFormatted = !node.form().name().isEmpty() && isTextCast(node.getOperand(index));
         (isFormatted ? formattedOrigins : operandOrigins).addAll(operands.get(index));
       }
     }

@@ -221,6 +221,9 @@ public final class TextRetyper {
       addPaths(Set.of(origin), origin.position().isEmpty() ? documentPaths : typedPaths);
     }
     Set<List<String>> unparsedPaths = new HashSet<>(nonJsonPaths);
+    addPaths(tracer.getNullTestedOrigins(), unparsedPaths);
+    // The values whose text is stored, returned or compared by itself.
+    Set<Origin> keyOrigins = new HashSet<>();
     for (int index = 0; index < tracer.getResultCount(); index++) {
       for (Origin origin : tracer.getResultOrigins(index)) {
         Optional<SqlType> target =
@@ -236,11 +239,16 @@ public final class TextRetyper {
             origin.isText() && target.filter(TextRetyper::isNumber).isPresent()
                 ? parsedPaths
                 : unparsedPaths);
+        if (target.filter(TextRetyper::isNumber).isEmpty()) {
+          keyOrigins.add(origin);
+        }
         if (target.isEmpty()) {
           addPaths(Set.of(origin), resultPaths);
         } else if (origin.isStored()) {
           SqlType type = target.get();
-          checkDirectoryAssignment(origin.path(), type);
+          if (origin.kind() == Origin.Kind.STORED) {
+            checkDirectoryAssignment(origin.path(), type);
+          }
           findInferredType(origin.path())
               .ifPresent(inferred -> addAssignment(origin.path(), inferred, type));
         }
@@ -257,15 +265,18 @@ public final class TextRetyper {
     Set<List<String>> joinedPaths = new HashSet<>();
     for (Set<Origin> origins : tracer.getEquatedOrigins()) {
       addPaths(origins, nonJsonPaths);
+      keyOrigins.addAll(origins);
       origins.stream()
           .collect(Collectors.groupingBy(Origin::position, Collectors.toSet()))
           .values()
           .forEach(operands -> addEquality(operands, joinedPaths));
     }
-    Set<List<String>> formattedPaths = new HashSet<>();
-    addPaths(tracer.getFormattedOrigins(), formattedPaths);
-    formattedPaths.stream().filter(this::isCode).forEach(canonicalPaths::add);
-    typedPaths.addAll(formattedPaths);
+    keyOrigins.stream()
+        .filter(origin -> origin.kind() == Origin.Kind.FORMATTED)
+        .map(Origin::path)
+        .filter(this::isCode)
+        .forEach(canonicalPaths::add);
+    addPaths(tracer.getFormattedOrigins(), typedPaths);
     // The inferred type gives the same text, and keeps the meaning of the other uses.
     newTypes.forEach(
         (path, type) -> {
@@ -287,9 +298,9 @@ public final class TextRetyper {
   }
 
   /**
-   * Returns whether the value at {@code path}, which is converted to text, is an inferred number
-   * that the statement neither uses nor keeps as a number. Its text must then not depend on the
-   * other values of its column.
+   * Returns whether the value at {@code path}, which is cast to text, is an inferred number that
+   * the statement neither uses nor keeps as a number. Its text must then not depend on the other
+   * values of its column.
    */
   private boolean isCode(List<String> path) {
     return checksTextCasts

@@ -68,6 +68,12 @@ class JsonNumberGuardTest {
           [x.o.n FOR x IN [j]]                      | [-12345678901234567.89]
           [x['o'].l[0] FOR x IN [j]]                | [0.00000010]
           [concat(x.d.fee, x.k[1]) FOR x IN [{'d': j, 'k': [7]}]] | [0.107]
+          [x ->> '$.o.l[*]' FOR x IN [j]]           | [[0.00000010, 2.0, 3]]
+          [x -> '$.o.l[*]' FOR x IN [j]]            | [[0.00000010, "2.0", 3]]
+          [json_extract_string(x, ['fee']) FOR x IN [j]] | [[0.10]]
+          [j ->> k FOR k IN ['fee', 'a b']]         | [0.10, 1E3]
+          [j -> k FOR k IN ['fee', 'code']]         | [0.10, "1.50"]
+          [concat(j.o.n, t.j.fee, s.n) FOR n IN [1]] | [-12345678901234567.890.1012345678901234567.89]
           json_value(j, '$.fee')                    | 0.10
           s ->> 'n'                                 | 12345678901234567.89
           list_transform([j], lambda x: x ->> 'fee') | [0.10]
@@ -112,6 +118,17 @@ class JsonNumberGuardTest {
   void failsOnlyOnNumberThatWouldBeRounded(String template) {
     assertThat(evaluateExpression(template.formatted("(j -> 'plain')")).get(0)).contains("1.5");
     assertThatThrownBy(() -> evaluateExpression(template.formatted("(j -> 'o')")))
+        .hasMessageContaining("12345678901234567.89 would be rounded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"00340434161094042557123", "9b3e7415c0ffee", "5\" nail", "-12345678901234567.89"})
+  void textBesideJsonIsNoNumber(String text) {
+    String template = "[to_json({'text': '%s', 'a': x}) FOR x IN [j -> '%s']][1] ->> 'text'";
+
+    assertThat(evaluateExpression(template.formatted(text, "plain"))).containsExactly(text);
+    assertThatThrownBy(() -> evaluateExpression(template.formatted(text, "o")))
         .hasMessageContaining("12345678901234567.89 would be rounded");
   }
 

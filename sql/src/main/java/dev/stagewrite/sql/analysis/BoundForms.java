@@ -12,6 +12,7 @@ import dev.stagewrite.sql.syntax.SqlExpression.Cast;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Lambda;
 import dev.stagewrite.sql.syntax.SqlExpression.TypeName;
+import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.TextSpan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the bound forms of the expressions of a syntax tree, by their locations in the text. Some
@@ -141,6 +143,52 @@ public final class BoundForms {
               });
     }
     return matches;
+  }
+
+  /**
+   * Maps each operand whose own forms have a cast that satisfies {@code filter} to that cast, and
+   * also that operand in each copy of its parent, such as the select item of a GROUP BY key.
+   */
+  public IdentityHashMap<SqlExpression, BoundExpression> matchCastOperands(
+      Predicate<BoundExpression> filter) {
+    IdentityHashMap<SqlExpression, BoundExpression> matches = new IdentityHashMap<>();
+    if (!context.getPlan().hasExpression(filter)) {
+      return matches;
+    }
+    for (SqlExpression expression : context.findNodes(SqlExpression.class)) {
+      listForms(expression).stream()
+          .filter(bound -> bound.isCast() && filter.test(bound))
+          .findFirst()
+          .ifPresent(cast -> matches.put(expression, cast));
+    }
+    for (SqlExpression parent : context.findNodes(SqlExpression.class)) {
+      List<SqlExpression> operands = listOperands(parent);
+      for (int index = 0; index < operands.size(); index++) {
+        BoundExpression cast = matches.get(operands.get(index));
+        if (cast == null) {
+          continue;
+        }
+        for (SqlExpression copy : listCopies(parent)) {
+          SqlExpression operand = listOperands(copy).get(index);
+          if (listForms(operand).isEmpty()) {
+            matches.putIfAbsent(operand, cast);
+          }
+        }
+      }
+    }
+    return matches;
+  }
+
+  /** Returns the nearest expressions below {@code node}, outside its subqueries. */
+  private static List<SqlExpression> listOperands(SqlNode node) {
+    return node.listChildren().stream()
+        .filter(child -> !(child instanceof Query))
+        .flatMap(
+            child ->
+                child instanceof SqlExpression operand
+                    ? Stream.of(operand)
+                    : listOperands(child).stream())
+        .toList();
   }
 
   /**

@@ -23,7 +23,7 @@ final class JsonMarkers {
 
   /** Returns {@code value}, but fails if it is nested, and has JSON that a DOUBLE would round. */
   static String formatCheckedStruct(String value) {
-    return "CASE WHEN typeof(%1$s) = 'JSON' OR typeof(%1$s) NOT LIKE '%%JSON%%' THEN %1$s WHEN %2$s IS NULL THEN %1$s END"
-        .formatted(value, addMarkers(value, JsonNumberFunction.REFUSE_ROUNDED));
+    return "CASE WHEN typeof(%1$s) = 'JSON' OR typeof(%1$s) NOT LIKE '%%JSON%%' THEN %1$s WHEN %2$s(%1$s::VARCHAR, to_json(%1$s)::VARCHAR) IS NULL THEN %1$s END"
+        .formatted(value, JsonNumberFunction.REFUSE_LOST.getSqlName());
   }
 }

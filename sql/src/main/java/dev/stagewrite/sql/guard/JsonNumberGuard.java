@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.BoundType;
+import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.rewrite.Let;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.Item;
@@ -73,10 +74,9 @@ public final class JsonNumberGuard {
       }
     }
     context.findNodes(Lambda.class).stream()
-        .filter(Lambda::hasKeyword)
-        .flatMap(lambda -> lambda.findNodes(Lambda.class).stream())
-        .filter(arrow -> !arrow.hasKeyword() && isSinglePath(arrow.body()))
-        .forEach(arrow -> lookups.putIfAbsent(arrow, Lookup.ofScalar("json_extract")));
+        .filter(lambda -> lambda.hasKeyword() && !Let.isGenerated(lambda))
+        .flatMap(lambda -> lambda.findNodes(SqlExpression.class).stream())
+        .forEach(node -> lookups.computeIfAbsent(node, unused -> findLookup(context, node)));
     for (SqlExpression outer : List.copyOf(lookups.keySet())) {
       SqlNode node = outer;
       while (!node.listChildren().isEmpty()
@@ -99,6 +99,33 @@ public final class JsonNumberGuard {
       }
     }
     return editor.rewriteEntries(lookups, (node, lookup) -> rewriteNode(editor, node, lookup));
+  }
+
+  /** Returns null unless {@code node} is a lookup. Its path decides whether it returns a list. */
+  private static @Nullable Lookup findLookup(AnalysisContext context, SqlExpression node) {
+    String function;
+    if (node instanceof Lambda arrow && !arrow.hasKeyword()) {
+      function = "json_extract";
+    } else if (node instanceof Call call
+        && call.getName().matches(TEXT_FUNCTIONS + "|" + JSON_FUNCTIONS)
+        && call.arguments().size() == 2) {
+      function = call.getName();
+    } else {
+      return null;
+    }
+    SqlExpression path = node instanceof Call call ? call.getOperand(1) : ((Lambda) node).body();
+    Lookup scalar = Lookup.ofScalar(function);
+    // Only a constant can be a list of paths, or have a wildcard.
+    boolean isList =
+        !isSinglePath(path)
+            && !Expressions.readsColumn(path)
+            && context
+                .withSql(
+                    "SELECT json_extract(range::VARCHAR, %s) FROM range(0)"
+                        .formatted(context.formatExpression(path)))
+                .tryBind()
+                .hasExpression(bound -> isLookup(bound) && bound.type().hasId("LIST"));
+    return new Lookup(function, scalar.isText, isList, null);
   }
 
   /** Returns the path {@code $.b[2]} if {@code lookup} is such a chain as {@code a -> 'b' -> 2}. */

@@ -42,14 +42,9 @@ final class JsonStructGuard {
                     "invoke(lambda %s: %s, $1)".formatted(name, formatCheckedStruct(name))));
     context
         .getBoundForms()
-        .matchExpressions(JsonFunctionGuard::isStructToJsonCast)
+        .matchCastOperands(JsonFunctionGuard::isStructToJsonCast)
         .keySet()
         .stream()
-        // Another reference to the same column has no cast.
-        .filter(
-            node ->
-                context.getBoundForms().listForms(node).stream()
-                    .anyMatch(JsonFunctionGuard::isStructToJsonCast))
         .filter(
             node -> !(node instanceof Cast cast && cast.type().getName().equalsIgnoreCase("JSON")))
         .forEach(node -> templates.put(node, "$1::JSON"));

@@ -8,6 +8,7 @@ import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.rewrite.Let;
 import dev.stagewrite.sql.rewrite.QueryEditor;
+import dev.stagewrite.sql.syntax.FromItem;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.SqlExpression;
@@ -52,11 +53,16 @@ final class JsonSubscriptGuard {
             .flatMap(lambda -> lambda.parameters().findNodes(ColumnReference.class).stream())
             .map(parameter -> SqlTypes.foldName(parameter.getName()))
             .collect(Collectors.toSet());
+    Set<String> tableNames =
+        context.findNodes(FromItem.class).stream()
+            .map(table -> table.getName().isEmpty() ? "unnamed_subquery" : table.getName())
+            .map(SqlTypes::foldName)
+            .filter(name -> !parameterNames.contains(name))
+            .collect(Collectors.toSet());
     for (Lambda lambda : lambdas) {
       for (SqlExpression node : lambda.body().findNodes(SqlExpression.class)) {
         if (node instanceof ColumnReference name) {
-          // Any other name is qualified by its table.
-          targets.put(node, parameterNames.contains(SqlTypes.foldName(name.path().get(0))) ? 1 : 2);
+          targets.put(node, tableNames.contains(SqlTypes.foldName(name.path().get(0))) ? 2 : 1);
         } else if (node.isOperation(OperationType.ARRAY_EXTRACT)
             || node.isOperation(OperationType.STRUCT_EXTRACT)) {
           targets.put(node, 0);

@@ -228,6 +228,8 @@ public final class TypedGuards {
             node ->
                 (node instanceof Cast || node.isCall("timezone", "make_timestamptz", "time_bucket"))
                     && Expressions.hasLiteral(node, UTC_PREFIX_PATTERN));
+    Set<SqlExpression> castOperands =
+        context.getBoundForms().matchCastOperands(TypedGuards::mayHaveUtcOffset).keySet();
     QueryEditor editor = new QueryEditor(context);
     return editor.rewriteNodes(
         SqlExpression.class,
@@ -235,23 +237,20 @@ public final class TypedGuards {
           if (node instanceof Call call && parsesZone(call)) {
             return editor.wrapOperand(call, call.getOperand(0), OFFSET_TEMPLATE);
           }
-          BoundExpression bound = defects.get(original);
-          if (bound != null && isImplicitCast(context, original, bound)) {
+          if (castOperands.contains(original) && isComputedText(original)) {
             return editor.matchesTemplate(OFFSET_TEMPLATE, node)
                 ? node
                 : editor.createExpression(OFFSET_TEMPLATE, node);
           }
+          BoundExpression bound = defects.get(original);
           return bound == null ? node : rewriteOffset(editor, node, bound);
         });
   }
 
-  /** Returns whether {@code bound} converts the text that this occurrence of {@code node} has. */
-  private static boolean isImplicitCast(
-      AnalysisContext context, SqlExpression node, BoundExpression bound) {
-    return bound.isCast()
-        && !(node instanceof Literal || node instanceof Star)
-        && !(node instanceof Cast cast && !isTextCast(cast))
-        && context.getBoundForms().listForms(node).contains(bound);
+  /** Returns whether a cast of text at the location of {@code node} converts that node's value. */
+  private static boolean isComputedText(SqlExpression node) {
+    return !(node instanceof Literal || node instanceof Star)
+        && !(node instanceof Cast cast && !isTextCast(cast));
   }
 
   /** Returns the index of the operand that can name a time zone, or -1. */
