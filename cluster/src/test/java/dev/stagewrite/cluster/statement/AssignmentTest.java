@@ -201,8 +201,8 @@ class AssignmentTest extends AssignmentTestBase {
     assertThatThrownBy(() -> run("INSERT INTO ns.t SELECT id, max(code) FROM feed GROUP BY id"))
         .hasMessageContainingAll("'feed.type.code=VARCHAR'", "'feed.type.code=BIGINT'");
     assertThatThrownBy(
-            () -> run("DELETE FROM ns.t WHERE code IN (SELECT code FROM feed WHERE code > 9)"))
-        .hasMessageContaining("'feed.type.COLUMN=VARCHAR'");
+            () -> run("DELETE FROM ns.t WHERE code IN (SELECT code FROM feed WHERE code > '9')"))
+        .hasMessageContainingAll("also uses its inferred type", "'feed.type.code=VARCHAR'");
     writeFeed("csv", "id,code\n1,9\n1,10\n");
     assertThat(
             run("INSERT INTO ns.t SELECT id, max(code)::VARCHAR FROM feed GROUP BY id; FROM ns.t"))
