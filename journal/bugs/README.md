@@ -156,6 +156,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [dbt-build-races-append](dbt-build-races-append.md) | A dbt append committed on a build that it had not seen |
 | [dbt-commit-without-client](dbt-commit-without-client.md) | A write of a killed dbt committed later |
 | [dbt-date-macro-offset](dbt-date-macro-offset.md) | dbt's date macros dropped a literal's offset |
+| [dbt-early-cancel-leaves-job](dbt-early-cancel-leaves-job.md) | An early Ctrl-C left a dbt append's job open |
 | [dbt-empty-run](dbt-empty-run.md) | `dbt run --empty` used up a job id |
 | [dbt-failed-model-drops-relation](dbt-failed-model-drops-relation.md) | A failed model deleted its table |
 | [dbt-full-refresh-through-ancestor](dbt-full-refresh-through-ancestor.md) | dbt doubled a day after a full refresh through another model |

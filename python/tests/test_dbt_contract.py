@@ -1,16 +1,23 @@
 """A setting of dbt is obeyed or refused, and a model is all or nothing. bin/test-dbt runs it."""
 
 import json
+import multiprocessing
 import re
 import signal
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
 
 import pytest
 import urllib3
 import yaml
+from dbt_common.exceptions import DbtDatabaseError
 
+from dbt.adapters.stagewrite.connections import (
+    StagewriteConnectionManager,
+    StagewriteCredentials,
+)
 from dbt_project import Project
 from local_cluster import wait_until
 
@@ -44,6 +51,8 @@ def hold_job(cluster, project, name, command, day):
     client = cluster.create_client()
     table = f"s3://warehouse/{project.schema}/{name}"
     earlier_ids = set(client.list_job_ids(table))
+    # A shell's background job ignores SIGINT, and dbt would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     with cluster.pause_worker():
         process = project.start_dbt(command, day)
         wait_until(lambda: set(client.list_job_ids(table)) - earlier_ids)
@@ -304,8 +313,6 @@ def test_cross_database_macros(project):
 def test_interrupted_append_publishes_nothing(
     cluster, project, signal_number, expected_phase
 ):
-    # A shell's background job ignores SIGINT, and dbt would inherit that.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
     project.write_model("days", JOB_MODEL)
     project.run_dbt("run --select days", "1")
 
@@ -640,6 +647,32 @@ def test_pre_hook_deletes_no_rows_of_a_published_job_id(cluster, project):
 
     assert overtaken_process.returncode == 0, output
     assert project.read_rows("days") == [("1",), ("2",)]
+
+
+def test_cancellation_aborts_a_named_job_that_no_poll_has_reported(cluster, project):
+    project.run_sql(f"CREATE TABLE {project.schema}.ids AS SELECT 1 AS id")
+    client = cluster.create_client()
+    connections = StagewriteConnectionManager(Mock(), multiprocessing.get_context())
+    connection = Mock(credentials=StagewriteCredentials(), handle=client)
+    connections.get_thread_connection = lambda: connection
+    call_operation = client._transport.call_operation
+
+    def cancel_during_first_poll(*arguments):
+        client._transport.call_operation = call_operation
+        state = call_operation(*arguments)
+        cancelling_thread = threading.Thread(target=connections.cancel_open)
+        cancelling_thread.start()
+        cancelling_thread.join()
+        return state.model_copy(update={"job": None})
+
+    client._transport.call_operation = cancel_during_first_poll
+    sql = f"INSERT INTO {project.schema}.ids SELECT 2"
+
+    with cluster.pause_worker(), pytest.raises(DbtDatabaseError):
+        connections.run_script(sql, project.schema)
+
+    table = f"s3://warehouse/{project.schema}/ids"
+    assert client.get_progress(table, f"{project.schema}-1").phase == "FAILED"
 
 
 def test_aborted_job_id_takes_other_sql(cluster, project):

@@ -191,7 +191,8 @@ class StagewriteConnectionManager(BaseConnectionManager):
                 # The next poll returns the outcome, or repeats an abort that came too early.
                 with suppress(stagewrite.StagewriteError):
                     client.abort_job(state.job.key.table, state.job.key.job_id)
-            elif not is_commit_requested:
+            # A named script waits to abort its job, which would otherwise refuse other SQL.
+            elif job_id is None and not is_commit_requested:
                 check_cancellation()
 
         def approve_commit(job: JobProgress) -> None:
