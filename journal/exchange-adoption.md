@@ -16,7 +16,7 @@ and polled for its own marker in every stage.
 | Readers hash the object over the stage's other holders | Needs no message, but has no candidate once all producers were replaced |
 | **Readers hash the object over a list of live workers, and ask the first to copy it** | Chosen. Nothing is stored, and nobody copies an object that is not read |
 
-The copy's name is the object's, followed by the adopter's address. So it is served, evicted and deleted like any file of that worker, and its ranges share a request with the adopter's own.
+The copy's name is the object's, followed by the adopter's address. So it is served, evicted and deleted like any file of that worker, and a reader's ranges of one adopter share a request.
 A reader asks for the adoption only after that request has missed. It verifies the record's checksums as for any copy, and goes to the next adopter after a mismatch.
 
 - **A failing store must not bring the flood back.** An adopter whose read is unanswered repeats it, and its readers wait. They cannot tell that from an adopter with a broken link,
@@ -43,5 +43,5 @@ The times vary more between runs than between the builds. `AdoptedReadsTest` has
 
 - An adopter's copies take at most a quarter of its free space. If three adopters refuse an object, or no worker has mode `workers`, every consumer reads the store as before.
 - The first reader of an object waits for all of it, and 5 s for each adopter that cannot reach the store. With two of eight workers killed and three cut off from the store, the job above took 24 s after the fault in place of 6 s.
-- A paused adopter that holds no object of its own is not announced as lost, so the requests that are in flight wait for their timeout.
+- A paused or slow adopter costs each reading process [one deadline a minute](bugs/slow-adopter-stalls-consumers.md).
 - While the coordinator is of release 0.4.0, there are no adopters, and an unreachable worker is not told to use the store.

@@ -117,7 +117,8 @@ public final class ExchangeFetcher implements SegmentSource {
                             copy.location(), copy.objectSizeBytes(), copy.sumSizeBytes())));
         failures.putAll(
             adopted.resolveFailures(
-                fetch.readCopies(job.getTable(), owner, copies, checkCancellation),
+                fetch.readCopies(
+                    job.getTable(), owner, copies, adopted::isAdoptedCopy, checkCancellation),
                 checkCancellation));
         locator.addLosses(failures.keySet());
       }

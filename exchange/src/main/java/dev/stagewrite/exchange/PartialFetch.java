@@ -22,12 +22,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A local file that receives ranges of objects, and which of them it has. One thread uses it at a
  * time.
  */
 final class PartialFetch implements AutoCloseable {
+  private record Request(List<RangeRead> reads, boolean areAdopted) {}
+
   private final List<ObjectRange> recordedRanges;
   private final ScratchFile file;
 
@@ -69,6 +73,7 @@ final class PartialFetch implements AutoCloseable {
       Table table,
       ExchangeDirectory.Owner owner,
       Map<Integer, ObjectRange> copiesByBatch,
+      Predicate<Location> isAdoptedCopy,
       Runnable checkCancellation)
       throws IOException {
     Map<Integer, ObjectRange.Verifier> verifiers = new HashMap<>();
@@ -98,7 +103,14 @@ final class PartialFetch implements AutoCloseable {
         }
       }
       Environment environment = table.getEnvironment();
-      List<List<RangeRead>> requests = new ArrayList<>(ExchangeStorage.groupReads(reads));
+      // Only a request for adopted copies has a deadline, so it includes no other object.
+      List<Request> requests = new ArrayList<>();
+      reads.stream()
+          .collect(Collectors.partitioningBy(read -> isAdoptedCopy.test(read.location())))
+          .forEach(
+              (areAdopted, partition) ->
+                  ExchangeStorage.groupReads(partition)
+                      .forEach(group -> requests.add(new Request(group, areAdopted))));
       // Consumers start together. In one order, all of them would read from the same few workers.
       Collections.shuffle(requests, new Random(environment.random().nextLong()));
       environment
@@ -108,7 +120,10 @@ final class PartialFetch implements AutoCloseable {
               requests,
               request -> {
                 checkCancellation.run();
-                lossCauses.putAll(environment.exchange().readRanges(table.getStore(), request));
+                lossCauses.putAll(
+                    environment
+                        .exchange()
+                        .readRanges(table.getStore(), request.reads(), request.areAdopted()));
               });
     }
     Map<Location, String> failures = new HashMap<>();

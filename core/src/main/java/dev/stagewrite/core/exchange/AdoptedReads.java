@@ -29,6 +29,9 @@ public final class AdoptedReads {
   /** After this many adopters have refused an object or served it wrongly, the store serves it. */
   private static final int FAILURE_LIMIT = 3;
 
+  /** As above, including the adopters that have not answered, each of which costs a timeout. */
+  private static final int EXCLUSION_LIMIT = 8;
+
   /**
    * The time that the first adopter has before the second is asked too, beside that of the
    * transfer. Each further one has twice as long, so an outage adds few readers of the store.
@@ -50,7 +53,7 @@ public final class AdoptedReads {
     /** Returns whether a range of {@code length} bytes should be read through an adopter. */
     boolean shouldAdopt(Item object, long length);
 
-    /** Returns those that are not known to be lost or unreachable. */
+    /** Returns those that are not known to be lost, unreachable or slow. */
     List<WorkerAddress> listAdopters();
 
     /** Returns empty if the adopter is unreachable. */
@@ -124,6 +127,11 @@ public final class AdoptedReads {
     return copy;
   }
 
+  /** Returns whether {@link #selectCopy} has returned {@code location} for an adopter's copy. */
+  public boolean isAdoptedCopy(Location location) {
+    return searchesByCopy.containsKey(location);
+  }
+
   /**
    * Waits until {@link #selectCopy} has another result for each adopted copy among {@code
    * failures}. Returns the other failures, and those of the objects that the store has lost.
@@ -176,7 +184,10 @@ public final class AdoptedReads {
               .sorted(createRanking(search.object.location()).reversed())
               .limit(search.askedCount)
               .toList();
-      search.isFinished = asked.size() < search.askedCount || search.failureCount >= FAILURE_LIMIT;
+      search.isFinished =
+          asked.size() < search.askedCount
+              || search.failureCount >= FAILURE_LIMIT
+              || search.excluded.size() >= EXCLUSION_LIMIT;
       if (!search.isFinished) {
         askedBySearch.put(search, asked);
         asked.forEach(

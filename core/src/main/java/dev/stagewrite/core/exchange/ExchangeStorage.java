@@ -301,14 +301,12 @@ public final class ExchangeStorage {
     @Override
     public List<WorkerAddress> listAdopters() {
       WorkerClient client = requireNonNull(worker).client();
-      return adopters.stream().filter(adopter -> !client.isLost(adopter)).toList();
+      return adopters.stream().filter(client::isUsableAdopter).toList();
     }
 
     @Override
     public Optional<List<AdoptionRequest.Status>> requestAdoption(AdoptionRequest request) {
-      return requireNonNull(worker)
-          .client()
-          .requestAdoption(request, () -> reportUnreachable(request.adopter()));
+      return requireNonNull(worker).client().requestAdoption(request);
     }
   }
 
@@ -427,10 +425,18 @@ public final class ExchangeStorage {
    * of each object that is missing, damaged or unreachable.
    */
   public Map<Location, String> readRanges(ObjectStore store, List<RangeRead> reads) {
+    return readRanges(store, reads, false);
+  }
+
+  /** As above. If {@code areAdopted}, the objects also fail when their worker is slow. */
+  public Map<Location, String> readRanges(
+      ObjectStore store, List<RangeRead> reads, boolean areAdopted) {
     Location first = reads.get(0).location();
     WorkerAddress holder = WorkerObject.findObject(first).map(WorkerObject::holder).orElse(null);
     if (holder != null && worker != null && !holder.equals(worker.settings().address())) {
-      return worker.client().readRanges(holder, reads, () -> reportUnreachable(holder));
+      return areAdopted
+          ? worker.client().readAdoptedRanges(holder, reads)
+          : worker.client().readRanges(holder, reads, () -> reportUnreachable(holder));
     }
     Map<Location, String> lossCauses = new HashMap<>();
     for (RangeRead read : reads) {

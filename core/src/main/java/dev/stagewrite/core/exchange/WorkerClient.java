@@ -25,13 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -59,6 +60,8 @@ import org.apache.hc.core5.pool.PoolReusePolicy;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads ranges of the objects on other workers' disks. Thread-safe.
@@ -98,12 +101,16 @@ final class WorkerClient {
       Math.max(ExchangeStorage.MAXIMUM_FETCH_CONCURRENCY, 16 * CORE_COUNT);
   static final int MAXIMUM_REQUESTS_PER_WORKER = 2 * CORE_COUNT;
 
-  private record Peer(Semaphore permits, AtomicLong answeredAtNanos) {}
+  /** Extends the deadline of a request to an adopter, which shares its link with many others. */
+  private static final long MINIMUM_ADOPTER_BYTES_PER_MILLISECOND = 1000;
 
-  /** One try of a request. It sets {@code answeredAt} whenever the worker answers. */
-  private interface Call<T> {
-    T sendRequest(Duration timeout, AtomicLong answeredAt) throws IOException;
-  }
+  /** How long an adopter that has missed a deadline gets no request for adopted copies. */
+  private static final Duration ADOPTER_EXCLUSION = Duration.ofMinutes(1);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerClient.class);
+
+  /** A request with a deadline takes {@code adopterPermits}, so it waits for none without one. */
+  private record Peer(Semaphore permits, Semaphore adopterPermits, AtomicLong answeredAtNanos) {}
 
   private final String token;
   private final LongSupplier nanoClock;
@@ -124,6 +131,7 @@ final class WorkerClient {
       Caffeine.newBuilder().expireAfterAccess(BUSY_TIMEOUT).build();
   private final Cache<WorkerAddress, String> losses =
       Caffeine.newBuilder().expireAfterWrite(LOSS_MEMORY).build();
+  private final Cache<WorkerAddress, Boolean> excludedAdopters;
 
   WorkerClient(String token, boolean usesTls, @Nullable Path trustedCertificates) {
     this(token, usesTls, trustedCertificates, LOSS_TIMEOUT, System::nanoTime);
@@ -138,6 +146,11 @@ final class WorkerClient {
     this.nanoClock = nanoClock;
     this.token = token;
     this.initialTimeout = initialTimeout;
+    excludedAdopters =
+        Caffeine.newBuilder()
+            .ticker(nanoClock::getAsLong)
+            .expireAfterWrite(ADOPTER_EXCLUSION)
+            .build();
     TlsSocketStrategy tls =
         usesTls
             ? new DefaultClientTlsStrategy(TlsContexts.createContext(trustedCertificates))
@@ -189,8 +202,13 @@ final class WorkerClient {
   }
 
   /** Returns whether a request to {@code holder} would fail at once. */
-  boolean isLost(WorkerAddress holder) {
+  private boolean isLost(WorkerAddress holder) {
     return isDeclaredLost(holder) || losses.getIfPresent(holder) != null;
+  }
+
+  /** Returns whether a request for adopted copies would be sent to {@code adopter}. */
+  boolean isUsableAdopter(WorkerAddress adopter) {
+    return !isLost(adopter) && excludedAdopters.getIfPresent(adopter) == null;
   }
 
   /**
@@ -201,80 +219,122 @@ final class WorkerClient {
    */
   Map<Location, String> readRanges(
       WorkerAddress holder, List<RangeRead> reads, Runnable reportUnreachable) {
-    return callWorker(
-        holder,
-        reads.get(0).location(),
-        (timeout, answeredAt) -> requestRanges(holder, reads, timeout, answeredAt),
-        cause -> reads.stream().collect(Collectors.toMap(RangeRead::location, read -> cause)),
-        reportUnreachable);
+    Peer peer = getPeer(holder);
+    return callWithPermits(
+        peer.permits(),
+        () -> repeatRequest(holder, peer.answeredAtNanos(), reads, reportUnreachable));
   }
 
-  /** Returns the status of each object of {@code request}; empty if its adopter is lost. */
-  Optional<List<AdoptionRequest.Status>> requestAdoption(
-      AdoptionRequest request, Runnable reportUnreachable) {
+  /** As {@link #readRanges}, for adopted copies: all fail unless they arrive before a deadline. */
+  Map<Location, String> readAdoptedRanges(WorkerAddress adopter, List<RangeRead> reads) {
+    return callAdopter(
+            adopter,
+            reads.stream().mapToLong(RangeRead::length).sum(),
+            () -> createRangeRequest(reads),
+            response -> readResponse(response, reads, getPeer(adopter).answeredAtNanos()))
+        .orElseGet(() -> describeLoss(reads, "its adopter has not delivered it in time"));
+  }
+
+  /** Returns the status of each object of {@code request}; empty if its adopter is unusable. */
+  Optional<List<AdoptionRequest.Status>> requestAdoption(AdoptionRequest request) {
     byte[] body = Json.encodeValue(request);
-    return callWorker(
+    return callAdopter(
         request.adopter(),
-        AdoptionRequest.getCopyLocation(request.objects().get(0).location(), request.adopter()),
-        (timeout, answeredAt) -> {
+        body.length,
+        () -> {
           HttpPost post = new HttpPost(AdoptionRequest.formatPath(body));
           post.setEntity(new ByteArrayEntity(body, ContentType.APPLICATION_JSON));
-          AdoptionRequest.Status[] statuses =
-              executeRequest(
-                  request.adopter(),
-                  post,
-                  timeout,
-                  response ->
-                      Json.MAPPER.readValue(
-                          response.getEntity().getContent(), AdoptionRequest.Status[].class));
-          answeredAt.set(nanoClock.getAsLong());
-          return Optional.of(List.of(statuses));
+          return post;
         },
-        cause -> Optional.empty(),
-        reportUnreachable);
+        response ->
+            List.of(
+                Json.MAPPER.readValue(
+                    response.getEntity().getContent(), AdoptionRequest.Status[].class)));
   }
 
   /**
-   * Repeats {@code call} until it succeeds or the worker is lost.
-   *
-   * @param probedLocation the object whose read shows that the worker has returned
-   * @param describeLoss returns the result for the cause of the worker's loss
+   * Repeats a request until it succeeds or its deadline excludes {@code adopter}. The deadline
+   * covers the whole response, because the store has the same bytes. A missed one says nothing
+   * about the worker's own objects.
    */
-  private <T> T callWorker(
-      WorkerAddress holder,
-      Location probedLocation,
-      Call<T> call,
-      Function<String, T> describeLoss,
-      Runnable reportUnreachable) {
-    Peer peer =
-        requireNonNull(
-            peers.get(
-                holder,
-                unused ->
-                    new Peer(
-                        new Semaphore(MAXIMUM_REQUESTS_PER_WORKER),
-                        new AtomicLong(nanoClock.getAsLong()))));
-    return callWithPermit(
-        peer.permits(),
-        () ->
-            callWithPermit(
-                permits,
-                () ->
-                    repeatRequest(
-                        holder,
-                        peer.answeredAtNanos(),
-                        probedLocation,
-                        call,
-                        describeLoss,
-                        reportUnreachable)));
+  @SuppressWarnings("FutureReturnValueIgnored") // The request reports its own cancellation.
+  private <T> Optional<T> callAdopter(
+      WorkerAddress adopter,
+      long sizeBytes,
+      Supplier<HttpUriRequestBase> createRequest,
+      HttpClientResponseHandler<T> handler) {
+    return callWithPermits(
+        getPeer(adopter).adopterPermits(),
+        () -> {
+          Duration timeout =
+              getScaledTimeout()
+                  .dividedBy(2)
+                  .plusMillis(sizeBytes / MINIMUM_ADOPTER_BYTES_PER_MILLISECOND);
+          long deadlineNanos = nanoClock.getAsLong() + timeout.toNanos();
+          while (isUsableAdopter(adopter)) {
+            HttpUriRequestBase request = createRequest.get();
+            CompletableFuture<Boolean> expiry =
+                new CompletableFuture<Boolean>()
+                    .completeOnTimeout(
+                        true, deadlineNanos - nanoClock.getAsLong(), TimeUnit.NANOSECONDS);
+            expiry.thenApply(hasExpired -> hasExpired && request.cancel());
+            try {
+              return Optional.of(executeRequest(adopter, request, timeout, handler));
+            } catch (IOException e) {
+              if (e instanceof ConnectException
+                  || expiry.isDone()
+                  || nanoClock.getAsLong() - deadlineNanos >= 0) {
+                excludeAdopter(adopter, timeout, e);
+              } else {
+                Sleeper.SYSTEM.sleep(RETRY_DELAY);
+              }
+            } finally {
+              expiry.complete(false);
+            }
+          }
+          return Optional.empty();
+        });
+  }
+
+  private void excludeAdopter(WorkerAddress adopter, Duration timeout, IOException cause) {
+    if (excludedAdopters.asMap().putIfAbsent(adopter, true) == null) {
+      LOGGER.warn(
+          "The adopter {}:{} did not answer within {} ms, and is skipped for {} s: {}",
+          adopter.host(),
+          adopter.port(),
+          timeout.toMillis(),
+          ADOPTER_EXCLUSION.toSeconds(),
+          cause.toString());
+    }
+  }
+
+  private Peer getPeer(WorkerAddress address) {
+    return requireNonNull(
+        peers.get(
+            address,
+            unused ->
+                new Peer(
+                    new Semaphore(MAXIMUM_REQUESTS_PER_WORKER),
+                    new Semaphore(MAXIMUM_REQUESTS_PER_WORKER),
+                    new AtomicLong(nanoClock.getAsLong()))));
+  }
+
+  private <T> T callWithPermits(Semaphore peerPermits, Supplier<T> action) {
+    return callWithPermit(peerPermits, () -> callWithPermit(permits, action));
+  }
+
+  private static Map<Location, String> describeLoss(List<RangeRead> reads, String cause) {
+    return reads.stream().collect(Collectors.toMap(RangeRead::location, read -> cause));
+  }
+
+  private Duration getScaledTimeout() {
+    return initialTimeout.multipliedBy(1L + peakWorkerCount.get() / WORKERS_PER_TIMEOUT);
   }
 
   /** Returns how long a worker may be silent before its objects are lost. */
   Duration getLossTimeout() {
     ExtendedTimeout extended = extendedTimeout;
-    Duration scaled =
-        initialTimeout.plus(
-            initialTimeout.multipliedBy(peakWorkerCount.get() / WORKERS_PER_TIMEOUT));
+    Duration scaled = getScaledTimeout();
     return extended != null && extended.endNanos() - nanoClock.getAsLong() > 0
         ? Collections.max(List.of(extended.timeout(), scaled))
         : scaled;
@@ -301,23 +361,22 @@ final class WorkerClient {
     }
   }
 
-  private <T> T repeatRequest(
+  /** Repeats a request until it succeeds or the worker is lost. */
+  private Map<Location, String> repeatRequest(
       WorkerAddress holder,
       AtomicLong answeredAt,
-      Location probedLocation,
-      Call<T> call,
-      Function<String, T> describeLoss,
+      List<RangeRead> reads,
       Runnable reportUnreachable) {
     long startNanos = nanoClock.getAsLong();
     while (true) {
       String cause =
           isDeclaredLost(holder) ? "its worker has left the cluster" : losses.getIfPresent(holder);
       if (cause != null) {
-        return describeLoss.apply(cause);
+        return describeLoss(reads, cause);
       }
       Duration timeout = getLossTimeout();
       try {
-        return call.sendRequest(timeout, answeredAt);
+        return requestRanges(holder, reads, timeout, answeredAt);
       } catch (IOException e) {
         long elapsedNanos = nanoClock.getAsLong() - startNanos;
         long silentNanos = Math.min(elapsedNanos, nanoClock.getAsLong() - answeredAt.get());
@@ -333,7 +392,7 @@ final class WorkerClient {
         if (!isLost) {
           Sleeper.SYSTEM.sleep(RETRY_DELAY);
         } else if (losses.asMap().put(holder, e.toString()) == null) {
-          probeExecutor.execute(() -> probeWorker(holder, probedLocation, timeout));
+          probeExecutor.execute(() -> probeWorker(holder, reads.get(0).location(), timeout));
           reportUnreachable.run();
         }
       }
@@ -372,7 +431,15 @@ final class WorkerClient {
   private Map<Location, String> requestRanges(
       WorkerAddress holder, List<RangeRead> reads, Duration timeout, AtomicLong answeredAt)
       throws IOException {
-    String path =
+    return executeRequest(
+        holder,
+        createRangeRequest(reads),
+        timeout,
+        response -> readResponse(response, reads, answeredAt));
+  }
+
+  private static HttpGet createRangeRequest(List<RangeRead> reads) {
+    return new HttpGet(
         FileRange.formatRequestPath(
             reads.stream()
                 .map(
@@ -381,9 +448,7 @@ final class WorkerClient {
                             WorkerObject.findObject(read.location()).orElseThrow().path(),
                             read.offset(),
                             read.length()))
-                .toList());
-    return executeRequest(
-        holder, new HttpGet(path), timeout, response -> readResponse(response, reads, answeredAt));
+                .toList()));
   }
 
   private <T> T executeRequest(

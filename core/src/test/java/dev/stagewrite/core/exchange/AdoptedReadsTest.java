@@ -48,6 +48,7 @@ class AdoptedReadsTest implements AdoptedReads.Adopters {
   private Predicate<WorkerAddress> isCutOff = address -> false;
   private long nowNanos;
   private int directReadCount;
+  private int adoptionRequestCount;
   @TempDir private Path directory;
   private ExchangeDirectory.Owner owner;
   private Location stagePrefix;
@@ -160,6 +161,7 @@ class AdoptedReadsTest implements AdoptedReads.Adopters {
     killedNodes.addAll(nodes.keySet());
     assertThat(readObject(object)).isTrue();
     assertThat(directReadCount).isOne();
+    assertThat(adoptionRequestCount).isEqualTo(8);
   }
 
   @Test
@@ -236,6 +238,7 @@ class AdoptedReadsTest implements AdoptedReads.Adopters {
 
   @Override
   public Optional<List<Status>> requestAdoption(AdoptionRequest request) {
+    adoptionRequestCount++;
     return Optional.ofNullable(nodes.get(request.adopter()))
         .filter(node -> !killedNodes.contains(request.adopter()))
         .map(node -> node.adopter().adoptObjects(request));

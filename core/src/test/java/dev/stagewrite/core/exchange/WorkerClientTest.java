@@ -79,6 +79,72 @@ class WorkerClientTest {
     responseGate.complete(null);
 
     assertThat(readByte(client)).isEqualTo(7);
+    assertThat(requestCount).hasValue(4);
+  }
+
+  @Test
+  void lateAnswerCostsOnlyOneRequest() {
+    Duration initialTimeout = Duration.ofMillis(100);
+    WorkerClient scaledClient = new WorkerClient("token", false, null, initialTimeout, clock::get);
+    scaledClient.expectWorkers(500_000);
+    Supplier<Integer> read = parallelism.startTask(() -> readByte(scaledClient));
+    waitForRequests(1);
+    // A socket's timeout cannot be injected. A longer delay does not change the result.
+    Sleeper.SYSTEM.sleep(initialTimeout.multipliedBy(5));
+    responseGate.complete(null);
+
+    assertThat(read.get()).isEqualTo(7);
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  void adopterThatSendsSlowlyIsExcludedForOneMinuteAndKeepsItsOwnObjects() {
+    // The response never ends, but no socket times out.
+    server.removeContext("/");
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            while (!responseGate.isDone()) {
+              exchange.getResponseBody().write(7);
+              exchange.getResponseBody().flush();
+              Sleeper.SYSTEM.sleep(Duration.ofMillis(10));
+            }
+          }
+        });
+    WorkerClient shortClient =
+        new WorkerClient("token", false, null, Duration.ofSeconds(1), clock::get);
+    WorkerAddress adopter = getAddress();
+    Location copy = AdoptionRequest.getCopyLocation(OBJECT, adopter);
+    List<RangeRead> reads = List.of(new RangeRead(copy, 0, 100_000, (position, data) -> {}));
+
+    assertThat(shortClient.readAdoptedRanges(adopter, reads)).containsOnlyKeys(copy);
+    assertThat(shortClient.isUsableAdopter(adopter)).isFalse();
+
+    server.removeContext("/");
+    server.createContext("/", this::serveRequest);
+    responseGate.complete(null);
+    assertThat(shortClient.readAdoptedRanges(adopter, reads)).containsOnlyKeys(copy);
+    assertThat(requestCount).hasValue(0);
+    assertThat(readByte(shortClient)).isEqualTo(7);
+    assertThat(shortClient.isUsableAdopter(adopter)).isFalse();
+
+    clock.addAndGet(Duration.ofMinutes(1).toNanos());
+    assertThat(shortClient.isUsableAdopter(adopter)).isTrue();
+  }
+
+  @Test
+  void adopterThatBreaksConnectionsIsExcludedAtItsDeadline() {
+    unansweredCount = Integer.MAX_VALUE;
+    Location copy = AdoptionRequest.getCopyLocation(OBJECT, getAddress());
+
+    assertThat(
+            client.readAdoptedRanges(
+                getAddress(), List.of(new RangeRead(copy, 0, 1, (position, data) -> {}))))
+        .containsOnlyKeys(copy);
+    assertThat(requestCount).hasValue(1);
+    assertThat(client.isUsableAdopter(getAddress())).isFalse();
   }
 
   @Test
@@ -141,10 +207,13 @@ class WorkerClientTest {
     }
   }
 
+  private WorkerAddress getAddress() {
+    return new WorkerAddress(false, "127.0.0.1", server.getAddress().getPort(), "1");
+  }
+
   private int readByte(WorkerClient client) {
     AtomicInteger value = new AtomicInteger();
-    WorkerAddress holder =
-        new WorkerAddress(false, "127.0.0.1", server.getAddress().getPort(), "1");
+    WorkerAddress holder = getAddress();
     return client
             .readRanges(
                 holder,
