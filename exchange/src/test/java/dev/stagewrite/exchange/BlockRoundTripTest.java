@@ -3,6 +3,8 @@ package dev.stagewrite.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.EngineSettings;
@@ -21,6 +23,7 @@ import dev.stagewrite.plan.Reproducibility;
 import dev.stagewrite.plan.StageHints;
 import dev.stagewrite.plan.StagePlan;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -302,6 +305,31 @@ class BlockRoundTripTest {
               assertThat(listRows(function.formatSelect(), "FROM r"))
                   .containsAll(expected)
                   .hasSizeLessThan(2500));
+    }
+  }
+
+  @Test
+  void linkageErrorOfAScanIsNoInvalidInput() {
+    LinkageError error = new NoClassDefFoundError("Could not initialize class");
+    Path failingPath =
+        (Path)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Path.class},
+                (proxy, method, arguments) -> {
+                  throw error;
+                });
+    BlockScanFunction function = new BlockScanFunction(engine, 0);
+    try (RowType rowType = new RowType(engine, createSink("SELECT 1 AS i, 1 AS v", 1).columns())) {
+      assertThatThrownBy(
+              () ->
+                  function.runWithFile(
+                      rowType,
+                      new BlockFile(failingPath, 100, 1),
+                      1,
+                      () -> engine.execute(function.formatSelect())))
+          .extracting(StagewriteException::getCodeOf, Throwable::getCause)
+          .containsExactly(ErrorCode.FAILURE, error);
     }
   }
 

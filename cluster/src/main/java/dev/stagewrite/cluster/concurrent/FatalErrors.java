@@ -12,6 +12,18 @@ public final class FatalErrors {
   private FatalErrors() {}
 
   /**
+   * Throws the {@link LinkageError} among {@code failure} and its causes, if there is one. A class
+   * whose initializer failed, as on a full disk, stays unusable until the process is replaced.
+   */
+  public static void rethrowLinkageError(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof LinkageError error) {
+        throw error;
+      }
+    }
+  }
+
+  /**
    * A default uncaught exception handler. It halts on any {@link Error} but a stack overflow, which
    * a request's input can cause.
    */

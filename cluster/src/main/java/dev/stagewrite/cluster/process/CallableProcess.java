@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BinaryNode;
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.concurrent.FatalErrors;
 import dev.stagewrite.core.ByteSizes;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
@@ -189,6 +190,7 @@ public final class CallableProcess implements AutoCloseable {
                 } catch (RuntimeException | Error e) {
                   ParentConnection.sendMessage(
                       new Message(call.id, Kind.RESULT, null, Failure.of(e)));
+                  FatalErrors.rethrowLinkageError(e);
                 } finally {
                   calls.remove(call.id);
                 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stagewrite.cluster.api.Failure;
+import dev.stagewrite.cluster.concurrent.FatalErrors;
 import dev.stagewrite.cluster.messages.Assignment;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.worker.AttemptExecutor.Event;
@@ -141,6 +142,7 @@ final class AttemptTask {
       }
     } catch (RuntimeException | Error e) {
       sendReport(null, Failure.of(e), false);
+      FatalErrors.rethrowLinkageError(e);
     } finally {
       releaseFetchPermits();
     }

@@ -9,6 +9,7 @@ import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.PlanKey;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import dev.stagewrite.cluster.testing.ClusterFixture;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.planner.QueryPlanner;
 import dev.stagewrite.planner.request.QueryRequest;
@@ -55,6 +56,38 @@ class ProcessExecutorTest {
       assertThat(requireNonNull(large.failure()).message())
           .contains("Batch 0", "the worker's limit of 1.5 GB");
       assertThat(small.fragment()).isNotNull();
+    }
+  }
+
+  @Test
+  void processThatCannotUnpackALibraryIsReplaced(@TempDir Path directory) throws Exception {
+    Path libraryDirectory = directory.resolve("libraries");
+    try (ClusterFixture cluster = new ClusterFixture(directory);
+        ProcessExecutor executor =
+            new ProcessExecutor(
+                new WorkerSettings("worker", 1, directory, 100_000_000),
+                Long.MAX_VALUE,
+                null,
+                Map.of("_JAVA_OPTIONS", "-DZstdTempFolder=" + libraryDirectory),
+                event -> {
+                  if (event.report() != null) {
+                    // The listener returns before the next process starts.
+                    libraryDirectory.toFile().mkdir();
+                    reports.add(event.report());
+                  }
+                })) {
+      ClusterFixture.waitUntil(
+          () -> !ChildProcessesTest.listChildProcesses("EngineProcess").isEmpty());
+      ProcessHandle process = ChildProcessesTest.listChildProcesses("EngineProcess").get(0);
+      WorkerMessage.Report first =
+          runFirstBatch(cluster, executor, 1, cluster.createRequest("first", 1));
+      assertThat(requireNonNull(first.failure()).code()).isEqualTo(ErrorCode.FAILURE);
+
+      ClusterFixture.waitUntil(() -> !process.isAlive());
+      WorkerMessage.Report second =
+          runFirstBatch(cluster, executor, 2, cluster.createRequest("second", 1));
+      assertThat(second.failure()).isNull();
+      assertThat(second.fragment()).isNotNull();
     }
   }
 

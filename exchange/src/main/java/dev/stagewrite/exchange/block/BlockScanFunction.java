@@ -155,7 +155,7 @@ public final class BlockScanFunction {
   private <T> T recordFailure(Callable<T> callback) {
     try {
       return callback.call();
-    } catch (Exception | OutOfMemoryError e) {
+    } catch (Exception | OutOfMemoryError | LinkageError e) {
       // The caller recognizes the probe's "Out of Memory Error" by the start of its message.
       StagewriteException exception =
           e instanceof StagewriteException engineFailure && e.getCause() instanceof SQLException

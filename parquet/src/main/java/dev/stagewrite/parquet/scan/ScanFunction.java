@@ -127,7 +127,7 @@ public final class ScanFunction implements AutoCloseable {
   private <T> T recordFailure(Callable<T> callback) {
     try {
       return callback.call();
-    } catch (Exception | OutOfMemoryError e) {
+    } catch (Exception | OutOfMemoryError | LinkageError e) {
       failure =
           e instanceof StagewriteException known
               ? known
