@@ -12,6 +12,9 @@
   (`recursive_cte_tables.empty()` in `plan_comparison_join.cpp`). `EXISTS` gets the same merge join. A rewrite needs numbered left rows and no CTE.
 - **Fix for local queries:** `RangeJoinGuard.rewriteSql` gives `query`, local checks and `verify --rerun` the same two forms, as subqueries, for a
   `SEMI JOIN` or `ANTI JOIN` of two tables whose physical plan has the faulty operator. `RangeJoinTest.localQueryFindsTheMatchesWithAnotherJoin`
-  timed out without it, at a ninth of its size. If the left side is a join, `SemiJoinPushdown` first moves the semi-join to the one table that it reads
-  (`localJoinMovesToTheOneTableThatItReads`). An undivided job, a condition on two joined tables, and a query with a CTE or a correlated
+  timed out without it, at a ninth of its size. An undivided job, a side that is itself a join, and a query with a materialized CTE or a correlated
   subquery can still be quadratic.
+- **Failed attempt for a left side that is a join** (4276ff68, removed): The semi-join moved to the one table of that side with which its condition bound alone.
+  An independent tester (a model) got 0 rows in place of 667: without its table, a column named `user` or `current_date` binds as a function.
+  That a text still binds does not show that it binds to the same columns, so another attempt needs the bound plan.
+  `RangeJoinTest.localJoinReadsAColumnThatIsNamedAsAFunction` has the case.

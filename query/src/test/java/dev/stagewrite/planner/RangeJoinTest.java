@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Semi-joins and anti-joins on an overlap of ranges and further predicates, in any spelling. */
@@ -102,25 +101,21 @@ class RangeJoinTest extends GuardedQueryTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "t JOIN range(3000) r(n) ON n = id, SEMI, id, true",
-    "range(3000) r(n) JOIN t ON n = id, ANTI, id, true",
-    "t LEFT JOIN range(1000) r(n) ON n = id, ANTI, t.id, true",
-    "range(4000) r(n) LEFT JOIN t ON n = id, ANTI, id, false",
-    "t JOIN range(3000) r(n) ON n = id, SEMI, n, false"
-  })
-  void localJoinMovesToTheOneTableThatItReads(
-      String tables, String type, String column, boolean isReplaced, @TempDir Path directory) {
+  @ValueSource(strings = {"user", "current_date"})
+  void localJoinReadsAColumnThatIsNamedAsAFunction(String column, @TempDir Path directory) {
     try (Engine engine = new Engine(directory, 1)) {
       engine.execute("CREATE TABLE t AS SELECT range AS id, range * 10 AS grams FROM range(3000)");
       String sql =
-          ("SELECT concat_ws(' ', count(*), sum(id), sum(n)) FROM %s %s JOIN (SELECT range AS band, range * 20 AS low, low + 25 AS high FROM range(1000))"
-                  + " ON grams >= low AND grams < high AND (%s + band) %% 3 = 0")
-              .formatted(tables, type, column);
+          """
+          SELECT count(*)::VARCHAR FROM t
+          JOIN (SELECT range AS n, 'u' || range %% 3 AS %1$s FROM range(3000)) ON n = id
+          SEMI JOIN (SELECT range AS band, 'u1' AS owner, range * 20 AS low, low + 25 AS high FROM range(1000))
+            ON grams >= low AND grams < high AND (%1$s::VARCHAR = owner OR id + band < 0)
+          """
+              .formatted(column);
       String rewritten = RangeJoinGuard.rewriteSql(engine, sql);
-      assertThat(!rewritten.contains(type)).as(rewritten).isEqualTo(isReplaced);
       engine.setNestedLoopThreshold(Long.MAX_VALUE);
-      assertThat(engine.queryConstant(rewritten)).isEqualTo(engine.queryConstant(sql));
+      assertThat(engine.queryConstant(rewritten)).isEqualTo(engine.queryConstant("SELECT '667'"));
     }
   }
 }

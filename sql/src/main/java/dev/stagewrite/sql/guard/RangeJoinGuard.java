@@ -59,8 +59,7 @@ public final class RangeJoinGuard {
     if (faultyCount == 0) {
       return sql;
     }
-    AnalysisContext context =
-        SemiJoinPushdown.rewriteQuery(new AnalysisContext(engine, sql, Map.of()));
+    AnalysisContext context = new AnalysisContext(engine, sql, Map.of());
     QueryEditor editor = new QueryEditor(context);
     Deque<FromItem> targets = new ArrayDeque<>();
     String result = sql;
