@@ -1,6 +1,6 @@
 # A filter on a key of DISTINCT ON runs after the select list
 
-**Found by** an independent tester (a model) of the query fixes. [An earlier fix](filter-below-distinct-on.md) caused it.
+**Open.** **Found by** an independent tester (a model) of the query fixes. [An earlier fix](filter-below-distinct-on.md) caused it.
 
 **Symptoms.** `FROM (SELECT DISTINCT ON (kind) kind, val::INT FROM t) WHERE kind = 'size'` fails on the cast of an excluded row.
 A local lookup of one key among 4 million wide rows took 40 s instead of 1 s.
@@ -13,8 +13,14 @@ A local lookup of one key among 4 million wide rows took 40 s instead of 1 s.
   And `val = 12` casts a text key implicitly, so it failed without the term `kind = 'size'`, which stayed above.
 - For [a related bug](distinct-on-hides-union-sort-key.md), sorting a union by the key's position in the branch. `UNION ALL BY NAME` has other positions, and sorted by another column.
 
-**Fix.** `DistinctOnFilters` moves the leading terms of a `WHERE` into the subquery in its own `FROM`, if they compare a key with constants. Such a subquery has no other reader, and no
-term passes one that is written before it, so neither regression applies. `OFFSET 0` still stops all other filters: those on a CTE, above a join, or two levels up.
-Moving `OFFSET 0` to the reader was tried first. It does not serve local queries, whose guard for aggregates adds its own.
+**Tried and failed** in commit ac5e8435: moving the leading terms of a `WHERE` into the subquery in its own `FROM`, if they compare a key with constants.
+A third tester (a model) found two more regressions, so it was removed too.
 
-**Tests.** `AggregateOrderTest.distinctOnKeepsKeyFiltersAndNames`, `distinctOnFilterAffectsOnlyItsReader` and `unionByNameSortsByItsKey` have the casts and the three regressions.
+- `unnest(struct)` is one select item and several columns, so `DISTINCT ON (2)` was taken for another column. Its filter moved, and the job published rows that the subquery does not have.
+- DuckDB runs a moved comparison before an `IN (subquery)` of the inner `WHERE`, so its implicit cast failed for excluded rows.
+
+Moving `OFFSET 0` to the reader does not serve local queries, whose guard for aggregates adds its own.
+`OFFSET 0` stays, because wrong rows are worse than this error. The workaround is to filter inside the subquery.
+
+**Tests.** `known-issues/distinct_on_casts_filtered_rows.py` shows the cast.
+`AggregateOrderTest.distinctOnKeepsKeyFiltersAndNames`, `distinctOnFilterAffectsOnlyItsReader` and `unionByNameSortsByItsKey` have the five regressions.
