@@ -68,10 +68,8 @@ class NameScopeTest extends StatementTestBase {
       textBlock =
           """
       FROM s.orders JOIN s.latest USING (id) ORDER BY id                                           | [[1, 11], [2, 21]]
-      SELECT "default".parts.id FROM parts WHERE id > 1                                            | [[2]]
-      SELECT main.parts.id, parts.id FROM parts WHERE MAIN.Parts.id > 1                            | [[2, 2]]
-      FROM parts WHERE EXISTS (FROM s.orders parts WHERE id = main.parts.id + 2)                   | [[1]]
-      FROM parts WHERE EXISTS (WITH parts AS (SELECT 2 AS id) FROM parts WHERE id = main.parts.id) | [[2]]
+      FROM parts WHERE EXISTS (FROM (SELECT {'parts': {'id': 1}} AS main) WHERE main.parts.id = 1) ORDER BY id | [[1], [2]]
+      SELECT main.parts.id FROM (SELECT {'parts': {'id': 7}} AS main) WHERE 1 IN (FROM parts)      | [[7]]
       SELECT main.parts.id FROM (SELECT {'id': 7} AS parts) main, parts WHERE parts.id = 1         | [[7]]
       SELECT DISTINCT choose_variant() FROM range(1000) ORDER BY 1                                 | [[a], [b]]
       SELECT DISTINCT choose_upper() FROM range(1000) ORDER BY 1                                   | [[A], [B]]

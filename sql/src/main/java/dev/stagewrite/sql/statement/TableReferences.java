@@ -39,9 +39,6 @@ public final class TableReferences {
 
   private static final String MARKER_PREFIX = "stagewrite_table_";
 
-  /** DuckDB's and the warehouse's names for the namespace of a table that has none. */
-  private static final Set<String> IMPLICIT_NAMESPACES = Set.of("main", "default");
-
   /**
    * A table that no CTE defines.
    *
@@ -56,7 +53,6 @@ public final class TableReferences {
   private final Query query;
   private final List<FromItem> tables;
   private final Map<List<String>, Boolean> pathAliasNeeds = new HashMap<>();
-  private final Map<String, List<String>> implicitPathsByName = new HashMap<>();
   private final Map<DottedName, String> replacements = new LinkedHashMap<>();
   private final Set<NamedTable> externalTables = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -74,13 +70,6 @@ public final class TableReferences {
     query = parser.apply(sql);
     tables = listNamedTables(query);
     externalTables.addAll(query.listExternalTables());
-    for (SqlExpression.ColumnReference column :
-        query.findNodes(SqlExpression.ColumnReference.class)) {
-      List<String> path = foldPath(column.path());
-      if (path.size() > 2 && isImplicitPath(path.subList(0, 2))) {
-        implicitPathsByName.putIfAbsent(path.get(1), path.subList(0, 2));
-      }
-    }
     for (QueryBody.RecursiveUnion union : query.findNodes(QueryBody.RecursiveUnion.class)) {
       union.step().findNodes(NamedTable.class).stream()
           .filter(
@@ -120,7 +109,7 @@ public final class TableReferences {
               .ifPresent(
                   replacement -> {
                     replacements.put(name, replacement);
-                    replacedPaths.add(foldPath(qualifyPath(table)));
+                    replacedPaths.add(foldPath(table.path()));
                   });
         });
     replacements.forEach(
@@ -175,7 +164,7 @@ public final class TableReferences {
         (name.getFirst().start() == tokens.get(name.startIndex() - 1).end() ? " " : "")
             + replacement
             + (needsAlias
-                ? " AS " + Sql.quoteIdentifier(chooseAlias(qualifyPath((NamedTable) item.source())))
+                ? " AS " + Sql.quoteIdentifier(chooseAlias(((NamedTable) item.source()).path()))
                 : ""));
     if (((NamedTable) item.source()).version() != null) {
       int index = name.getEndIndex();
@@ -187,21 +176,6 @@ public final class TableReferences {
           new TokenReader(sql, tokens.subList(index + 1, tokens.size())).findClosingParenthesis(),
           "");
     }
-  }
-
-  /** In {@code main.orders.id}, main can also be a table, or the namespace of another table. */
-  private boolean isImplicitPath(List<String> path) {
-    return IMPLICIT_NAMESPACES.contains(path.get(0))
-        && !query.hasNode(FromItem.class, item -> SqlTypes.isSameName(item.getName(), path.get(0)))
-        && !query.hasNode(NamedTable.class, table -> foldPath(table.path()).equals(path));
-  }
-
-  /** Returns the path of {@code table}, with the implicit namespace that a column gives it. */
-  private List<String> qualifyPath(NamedTable table) {
-    List<String> path = implicitPathsByName.get(SqlTypes.foldName(table.getName()));
-    return path != null && table.path().size() == 1 && externalTables.contains(table)
-        ? List.of(path.get(0), table.getName())
-        : table.path();
   }
 
   /** Replaces the table in {@code namespace.table.column} by its alias. */
@@ -244,7 +218,7 @@ public final class TableReferences {
         item ->
             item.alias().isEmpty()
                 && item.source() instanceof NamedTable table
-                && foldPath(qualifyPath(table)).equals(path);
+                && foldPath(table.path()).equals(path);
     Predicate<FromItem> isHomonym =
         isTable.negate().and(item -> SqlTypes.isSameName(item.getName(), name));
     boolean isJoinedToHomonym = false;
