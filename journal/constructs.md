@@ -96,7 +96,7 @@ Two queries changed. The bands of `range_semi_join` covered 4% of the amounts, w
 
 ## What remains
 
-No job times out, but the benchmark still exits 1.
+No job timed out, but the benchmark still exits 1. The fix for `small_exists` was [removed afterwards](bugs/hot-semi-join-lists-pairs.md), so its rows of the first table apply again.
 
 - **Joins take up to 2.9 times the plain plan's CPU time.** The job writes and reads an exchange, and fetches and uploads its files, where DuckDB joins in one process. We did not profile the shares.
 - **A hot quantile takes 2.1 to 3.7 times as long.** It sorts all values of the key, where DuckDB selects. Counting the rows of each range first would save that sort; it is not built.

@@ -8,13 +8,15 @@
   Doing that always made TPC-H 21 use 7% more processor time, because its few outer rows were no longer broadcast. So the inner join stays if the
   outer rows are estimated at under an eighth of the others; it then tests all pairs of a key. TPC-H 21 has its earlier stages again. TPC-H 20 has two
   stages fewer (1.4 to 1.7 s, against 1.5 to 1.7 s at scale factor 2), and the other 20 queries have the same SQL in every stage.
-- **Second fix:** That exception made an `EXISTS` of 2% of 10 million rows quadratic, so it is gone. A semi or anti join with a condition now always builds the side that it
-  does not return, also where DuckDB had swapped the sides. The job's key filter removes the rows that the few outer keys cannot match.
-  Cost: TPC-H 21 at scale factor 2 has four more stages. It took 5.3 to 5.6 CPU seconds, against 5.3 to 6.2; its elapsed time, 2.1 to 2.3 s against 1.5 to 1.8 s, was measured under other load, without alternation.
-- **Third fix:** With other conditions and a key that is hot on both sides, every batch built a table of one whole side. A plain plan is linear there only if most rows match early. So the left rows
+- **Tried and failed** (1f6a1bd9, removed): That exception makes an `EXISTS` of 2% of 10 million rows quadratic if the outer rows have the hot key too. So a semi or anti join with a condition
+  always built the side that it does not return. An independent tester (a model) showed that a tiny outer side was then never broadcast. One row against 40 million took 13 s in place of 3 s,
+  and ran out of memory in a stage without a plan for hot keys; 300 rows with uniform keys took 7.4 s in place of 2.7 s, and exchanged 70 MB. TPC-H 21 had four more stages.
+  A limit on the outer rows would only move that regression to the limit. The right choice depends on the outer rows of the hot key, which the estimates lack, so the job would have to choose at run time.
+- **Still open:** `known-issues/small_exists_tests_all_pairs.py`.
+- **Second fix:** With other conditions and a key that is hot on both sides, every batch built a table of one whole side. A plain plan is linear there only if most rows match early. So the left rows
   are first matched with one in 1,024 right rows, chosen by a hash, and only the unmatched ones with all. An anti join on two inequalities of 25 million rows, 45% in one key, took 13.5 CPU seconds in place of 43.4 (one run each; plain DuckDB, 6.1 and 7.5).
   Cost: two more exchanges of the hot rows' sample and remainder. An inner or outer join of such a key still builds one whole side in every batch.
-- **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `stopsAtTheFirstMatchOfFewOuterRows`, `matchesASampleBeforeAllRowsOfAKeyThatIsHotOnBothSides`.
+- **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `keepsTheInnerJoinOfAnExistsWithFewOuterRows`, `exchangesNoInnerRowsForFewOuterRows`, `matchesASampleBeforeAllRowsOfAKeyThatIsHotOnBothSides`.
 
 Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.
 

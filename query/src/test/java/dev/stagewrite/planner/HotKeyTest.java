@@ -291,17 +291,58 @@ class HotKeyTest {
         .anyMatch(text -> text.matches("(?s).* AND (_\\w+_match) = \\1_key.*"));
   }
 
+  @Test
+  void keepsTheInnerJoinOfAnExistsWithFewOuterRows() {
+    String sql =
+        "SELECT k FROM d WHERE n = 1 AND k % 7 = 0 AND EXISTS (FROM e WHERE hot = k AND day <> n)";
+    assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
+        .extracting(StagePlan::sql)
+        .anyMatch(text -> text.contains("TYPE INNER"));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "FROM (FROM d WHERE n = 1 AND k % 7 = 0) WHERE EXISTS (FROM e WHERE hot = k AND day <> n)",
-        "FROM (FROM d WHERE n = 1 AND k % 7 = 0) SEMI JOIN e ON hot = k AND day <> n",
-        "FROM (FROM d WHERE n = 1 AND k % 7 = 0) ANTI JOIN e ON hot = k AND day <> n"
+        "FROM rules r WHERE EXISTS (FROM notes n WHERE n.code = r.code AND contains(note, word))",
+        "FROM rules r WHERE NOT EXISTS (FROM notes n WHERE n.code = r.code AND contains(note, word))"
       })
-  void stopsAtTheFirstMatchOfFewOuterRows(String sql) {
+  void exchangesNoInnerRowsForFewOuterRows(String sql, @TempDir Path directory)
+      throws SQLException {
+    try (QueryFixture inputs = new QueryFixture(directory)) {
+      inputs.addInput("rules", "FROM (VALUES (0, 'damaged'), (1, 'abc')) v(code, word)", 1);
+      inputs.addInput(
+          "notes",
+          "SELECT (i % 2)::INTEGER AS code, md5(i::VARCHAR) AS note FROM range(100000) r(i)",
+          4);
+      QueryPlanner planner = new QueryPlanner(inputs.getEnvironment(), SLOT_COUNT, 1);
+      QueryRequest request = inputs.createRequest(sql).withBroadcastLimitBytes(100_000L);
+      Job job = requireNonNull(planner.openJob(request).job());
+      inputs.runJob(job, 1);
+      inputs.assertSameRows(job.getTable(), sql);
+
+      JobStages stages = new JobStages(job);
+      long exchangedBytes =
+          IntStream.range(0, stages.getPlan().stages().size())
+              .mapToObj(stages::readDecision)
+              .flatMap(decision -> decision.listExchangeBatches().stream())
+              .mapToLong(BatchDescription::sumSizeBytes)
+              .sum();
+      QueryFixture.assertDivided(stages.getPlan());
+      // The notes have 1.6 MB that cannot be compressed.
+      assertThat(exchangedBytes).isLessThan(100_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s = 'a' AND %s", "%s AND s = 'a'"})
+  void keyOfAPreservedSideComputesNoArithmeticForAnExcludedRow(String conditions) {
+    String sql =
+        "SELECT id, n FROM e LEFT JOIN d ON k = hot AND " + conditions.formatted("id * 31 > day");
     assertThat(QueryPlan.of(runQuery(sql, 1)).stages())
         .extracting(StagePlan::sql)
-        .noneMatch(text -> text.matches("(?s).*TYPE (INNER|RIGHT_\\w+).*(!=|<>).*"));
+        .filteredOn(text -> text.contains("TRY("))
+        .isNotEmpty()
+        .allMatch(text -> text.matches("(?s).*TRY\\(\\(CASE WHEN [^*]*'a'[^*]* THEN .*31.*"));
   }
 
   @Test

@@ -147,9 +147,9 @@ class RewritePipelineTest {
       v IN (SELECT 'a') OR v::INTEGER NOT IN (?)                            | 1 a     | 1
       v IN (SELECT 'a') OR (v::INTEGER IN (?)) IS NULL                      | a null  | 1
       least(length(v) + ascii(v) IN (?), v <> '1')                          | 2 a     | 0
-      least(length(v) * 2 IN (?), v <> '1', v IS NOT NULL)                  | 2 a     | 1
-      least((length(v) * 4.10) / 0.05 IN (?), v = '1', v IS NOT NULL)       | 1       | 1
-      least(CAST(length(v) * 1.5 / 1 AS INTEGER) IN (?), v IS NOT NULL)     | 1 2 a   | 1
+      least(length(v) * 2 IN (?), v <> '1', v IS NOT NULL)                  | 2 a     | 0
+      least((length(v) * 4.10) / 0.05 IN (?), v = '1', v IS NOT NULL)       | 1       | 0
+      least(CAST(length(v) * 1.5 / 1 AS INTEGER) IN (?), v IS NOT NULL)     | 1 2 a   | 0
       """)
   void shortensConditionalInLists(String condition, String expectedValues, int expectedListCount) {
     String items =

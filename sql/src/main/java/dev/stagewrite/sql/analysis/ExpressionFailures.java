@@ -47,12 +47,13 @@ public final class ExpressionFailures {
 
   /** Returns whether {@code expression} can fail for some rows. Implicit casts are not examined. */
   public static boolean canFail(SqlExpression expression) {
-    return hasFailingNode(expression, ExpressionFailures::isTotal) || hasFailingCast(expression);
+    return canFailOutsideCasts(expression)
+        || expression.hasNode(Cast.class, cast -> !cast.isTry() && Expressions.readsColumn(cast));
   }
 
-  /** Returns whether {@code expression} has a cast that a row's values can make fail. */
-  public static boolean hasFailingCast(SqlExpression expression) {
-    return expression.hasNode(Cast.class, cast -> !cast.isTry() && Expressions.readsColumn(cast));
+  /** Returns whether {@code expression} can fail for a row for which all its casts succeed. */
+  public static boolean canFailOutsideCasts(SqlExpression expression) {
+    return hasFailingNode(expression, ExpressionFailures::isTotal);
   }
 
   /**

@@ -76,7 +76,9 @@ public final class LongInLists {
       for (Operation list : condition.findNodes(Operation.class)) {
         if (isLongList(list) && !ExpressionFailures.canFail(list.operands().get(0))) {
           guardsByList.putIfAbsent(list, List.of());
-        } else if (isLongList(list) && canDeferFailure(list.operands().get(0))) {
+        } else if (isLongList(list)
+            && list.operands().get(0) instanceof Cast cast
+            && !ExpressionFailures.canFail(cast.operand())) {
           rewriters.put(list, node -> deferFailure(editor, node));
         }
       }
@@ -136,25 +138,15 @@ public final class LongInLists {
     }
   }
 
-  /** TRY is slow for a row that fails, so a cast must be outermost, where TRY_CAST replaces it. */
-  private static boolean canDeferFailure(SqlExpression operand) {
-    SqlExpression value = operand instanceof Cast cast ? cast.operand() : operand;
-    return !ExpressionFailures.canFailOutsideCastsAndOverflows(value)
-        && !ExpressionFailures.hasFailingCast(value);
-  }
-
   /**
-   * Searches the list for an operand that is NULL where it fails. Only then is the operand
-   * evaluated again, in the list's position, where it fails for the rows that reach it.
+   * Searches the list for a cast that is NULL where it fails. Only then is the cast evaluated
+   * again, in the list's position, where it fails for the rows that reach it. Any other operand
+   * would need TRY, which takes microseconds for each row that fails.
    */
   private static SqlExpression deferFailure(QueryEditor editor, Operation list) {
-    SqlExpression operand = list.operands().get(0);
+    Cast operand = (Cast) list.operands().get(0);
     List<SqlExpression> operands = new ArrayList<>(list.operands());
-    operands.set(
-        0,
-        operand instanceof Cast cast
-            ? new Cast(editor.createExpression("TRY($1)", cast.operand()), cast.type(), true)
-            : editor.createExpression("TRY($1)", operand));
+    operands.set(0, new Cast(operand.operand(), operand.type(), true));
     return editor.createExpression(
         "coalesce($1, $2 = $3)",
         rewriteList(editor, new Operation(list.type(), operands), List.of()),

@@ -8,6 +8,7 @@ import dev.stagewrite.sql.statement.TokenReader;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Comparison;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -149,10 +150,7 @@ public final class SqlPrinter {
         String name = isLeft ? "_left_match" : "_right_match";
         String tested =
             "(SELECT *, coalesce(TRY((%s) IS TRUE), true) AS %s FROM %s)"
-                .formatted(
-                    formatConjunction(terms.stream().map(SqlPrinter::guardCasts)),
-                    name,
-                    isLeft ? left : right);
+                .formatted(formatShortCircuit(terms), name, isLeft ? left : right);
         String other = "(SELECT *, true AS %s_key FROM %s)".formatted(name, isLeft ? right : left);
         left = isLeft ? tested : other;
         right = isLeft ? other : tested;
@@ -169,6 +167,15 @@ public final class SqlPrinter {
         + right
         + " ON "
         + (condition.isEmpty() ? "true" : condition);
+  }
+
+  /** Returns the conjunction of {@code terms}. Unlike AND, CASE skips a row's later terms. */
+  private static String formatShortCircuit(List<String> terms) {
+    String first = guardCasts(terms.get(0));
+    return terms.size() == 1
+        ? first
+        : "CASE WHEN %s THEN %s END"
+            .formatted(first, formatShortCircuit(terms.subList(1, terms.size())));
   }
 
   /** Returns {@code condition}, changed to be true for a row for which one of its casts fails. */
@@ -196,7 +203,7 @@ public final class SqlPrinter {
   /**
    * Returns the conditions on one side of a hash join that DuckDB cannot apply to its input. It
    * omits those that can often fail outside a cast, because TRY throws an exception for each
-   * failing row.
+   * failing row. Those that can overflow are last, so that the others exclude rows first.
    */
   private static List<String> listPreservedSideConditions(Join join, boolean isLeft) {
     if (join.isAsOf()
@@ -214,6 +221,11 @@ public final class SqlPrinter {
                         .isPresent()
                     && !condition.getColumns().isEmpty()
                     && join.getInput(isLeft).listColumns().containsAll(condition.getColumns()))
+        .sorted(
+            Comparator.comparing(
+                condition ->
+                    ExpressionFailures.canFailOutsideCasts(
+                        condition.findTree(SqlExpression.class).orElseThrow())))
         .map(Expression::getSql)
         .toList();
   }
