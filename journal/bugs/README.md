@@ -9,7 +9,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [abort-before-catalog-table](abort-before-catalog-table.md) | A job that was aborted before its catalog table existed had no readable outcome |
 | [abort-of-expired-job](abort-of-expired-job.md) | An abort succeeded for a published job whose state had been restored |
 | [abort-while-planning](abort-while-planning.md) | `job abort` missed a job that was being planned |
-| [aborted-statement](aborted-statement.md) | An aborted statement blocked its script |
+| [aborted-statement](aborted-statement.md) | An aborted statement blocks its script |
 | [accept-pointer-aborts-published-job](accept-pointer-aborts-published-job.md) | An interrupted repair left a published job aborted |
 | [accept-pointer-record-gap](accept-pointer-record-gap.md) | repair --accept-pointer left a gap in the pointer records |
 | [accept-pointer-reuses-version](accept-pointer-reuses-version.md) | repair --accept-pointer reused a version number |
@@ -351,6 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [ordered-union-blocks-filters](ordered-union-blocks-filters.md) | A local UNION ALL cast rows that its WHERE excluded |
 | [orderly-failovers-suspend-job](orderly-failovers-suspend-job.md) | Orderly failovers suspended a job and delayed its timeout |
 | [orphan-cleaner-during-job](orphan-cleaner-during-job.md) | A version was published after an orphan cleaner had deleted its file |
+| [overwrite-keeps-json-declaration](overwrite-keeps-json-declaration.md) | An overwrite kept the JSON declaration of a removed column |
 | [pages-show-wrong-details](pages-show-wrong-details.md) | The status page and the job page showed wrong details |
 | [parameter-unicode-space](parameter-unicode-space.md) | A parameter lost its Unicode spaces |
 | [parquet-group-ids](parquet-group-ids.md) | `FileMetrics.ofParquet` accepted a wrong struct id |
@@ -412,6 +413,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [required-column-metrics](required-column-metrics.md) | `FileMetrics.ofParquet` accepted a NULL in a required column |
 | [required-nested-null](required-nested-null.md) | `FileMetrics.ofParquet` accepted a NULL in a required nested field |
 | [rerun-after-renamed-column](rerun-after-renamed-column.md) | A rerun reported a mismatch after another engine renamed a column |
+| [resent-restart-undoes-abort](resent-restart-undoes-abort.md) | A failover undid the abort of a restarted script |
 | [resent-rollback-undoes-next-table](resent-rollback-undoes-next-table.md) | A resent `rollback` undid an insert of the next table |
 | [respelled-manifest-paths](respelled-manifest-paths.md) | A commit respelled another engine's manifest paths |
 | [rest-requirements](rest-requirements.md) | Two races that no REST requirement covers (open) |

@@ -1,11 +1,10 @@
-# An aborted statement blocked its script
+# An aborted statement blocks its script
 
-- **Found by:** the project; it was a known issue.
-- **Symptom:** After `job abort`, or `gc` after seven days, the script exited 7 for ever. A new id repeated its earlier writes.
-- **Cause:** A statement had one job id, and ABORTED is final.
-- **Fix:** With `--restart`, the statement runs under the first of `ID-N`, `ID-N.attempt-2`, ... whose job is not ABORTED. Only the table's states decide,
-  so at most one of them commits, also after a loss of the script's record. `copy` keeps aborted states, and so the sequence.
+- **Status:** Open. A fix was undone, because it [published aborted jobs](resent-restart-undoes-abort.md).
+- **Found by:** the project.
+- **Symptom:** After `job abort`, or `gc` after seven days, the script exits 7 for ever. A new id repeats its earlier writes. The error therefore names the statement from which to continue.
+- **Cause:** A statement has one job id, and ABORTED is final.
+- **Tried:** With `--restart`, the statement ran under the first of `ID-N`, `ID-N.attempt-2`, ... whose job was not ABORTED.
 - **Rejected:** Reopening the aborted job, because cleanup and the coordinators rely on a final state. An attempt number in the script's record, which can be lost, and which a script without a warehouse lacks.
-- **Scope:** A script of one statement keeps one job. dbt restarts every append and takes another id after an abort, so a replaced job would double its rows.
-- **Cost:** One GET for each write of a script with several statements.
-- **Tests:** `AbortedStatementTest`.
+- **What a fix needs:** The user must name the aborted job, which is a new option in every client.
+- **Test:** `known-issues/aborted_statement_blocks_script.py`.

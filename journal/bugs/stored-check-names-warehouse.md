@@ -5,4 +5,5 @@
 - **Cause:** Only a job's own checks pass the resolver of warehouse names.
 - **Fix:** The refusal names the table, view or macro, and what a stored check can read.
 - **Rejected:** Resolving the names. A stored check moves with its table, and binds writers that have another warehouse or none. A replaced view or macro would also change it without a commit.
-- **Test:** `TableConstraintTest.storedCheckWithAWarehouseNameIsRefusedWithItsScope`.
+- **Regression:** The first fix took the self-reference of a recursive CTE for a warehouse table. An independent tester (a model) found it. The refusal now uses the resolver's own scoping.
+- **Tests:** `TableConstraintTest.storedCheckWithAWarehouseNameIsRefusedWithItsScope` and `recursiveCteOfAStoredCheckHidesAWarehouseTable`.

@@ -38,7 +38,7 @@ public final class QueryJobOpener {
     Result result = openPinnedJob(environment, request, shouldRestart, planner);
     Job job = result.opened().job();
     if (job != null && request.inspection() == null) {
-      DefinitionChecker.checkUnpinnedJob(job, planner);
+      DefinitionChecker.checkUnpinnedJob(job, request, planner);
     }
     return result;
   }

@@ -32,6 +32,7 @@ import dev.stagewrite.planner.source.BinaryTextSource;
 import dev.stagewrite.planner.source.InputLocator;
 import dev.stagewrite.planner.source.InputResolver;
 import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.planner.source.PinnedDefinition;
 import dev.stagewrite.planner.source.ReadOptions;
 import dev.stagewrite.planner.source.TextSettings;
 import dev.stagewrite.planner.source.TextSource;
@@ -124,6 +125,19 @@ public final class QueryPlanner {
   /** Plans a request without writing anything. */
   public JobDefinition defineJob(QueryRequest request, Optional<TableHead> head) {
     return defineJob(request, head, new InputLocator(environment));
+  }
+
+  /** Returns the views and macros that a request expands, without opening its inputs. */
+  public List<PinnedDefinition> listDefinitions(QueryRequest request, Optional<TableHead> head) {
+    return DeepQueries.runTask(
+        request.sql(),
+        () ->
+            engineCache.useEngine(
+                new Session(request.timeZone(), environment.clock().millis()),
+                Set.of(),
+                engine ->
+                    StatementBinder.listDefinitions(
+                        environment, engine, ParameterBinder.bindParameters(request), head)));
   }
 
   private JobDefinition defineJob(

@@ -129,6 +129,18 @@ final class WriteRulesTest {
     assertThat(readTable(spark, table).count()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1 AS id", "SELECT 1 AS payload"})
+  void overwriteThatRemovesJsonColumnRemovesItsDeclaration(String sql) {
+    createJsonTable();
+    createWriter(spark.sql(sql), "overwrite").save(table.toString());
+
+    createWriter(selectPayloads("on time", "late"), "overwrite").save(table.toString());
+
+    assertThat(readTable(spark, table).select("payload").as(Encoders.STRING()).collectAsList())
+        .containsExactly("on time");
+  }
+
   private void createJsonTable() {
     createWriter(selectPayloads("{}", "{}"), "append")
         .option("property.stagewrite.json-column.payload", "true")

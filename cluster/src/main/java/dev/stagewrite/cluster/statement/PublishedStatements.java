@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,17 +31,9 @@ import java.util.stream.IntStream;
 /** What the tables know of a script's jobs. Its record alone never proves that rows are there. */
 record PublishedStatements(Environment environment, SqlRequest script) {
 
-  StatementJobs getJobs(Location table, int number) {
-    return new StatementJobs(openTable(table), script, number);
-  }
-
   /** Returns the state of a statement's job, after completing a commit that it has begun. */
   Optional<JobState> findState(Location table, int number) {
-    return findState(table, getJobs(table, number).findCurrentId());
-  }
-
-  Optional<JobState> findState(Location table, String jobId) {
-    JobStateMachine states = new JobStateMachine(openTable(table), jobId);
+    JobStateMachine states = new JobStateMachine(openTable(table), script.formatJobId(number));
     return states
         .findState()
         .map(
@@ -55,16 +48,10 @@ record PublishedStatements(Environment environment, SqlRequest script) {
    */
   Optional<Integer> findLaterCommit(Location table, int number) {
     Map<String, Integer> numbersByJobId =
-        environment
-            .parallelism()
-            .map(
-                new ScriptTargets(environment, script)
-                    .streamLaterWrites(table, number)
-                    .boxed()
-                    .toList(),
-                later -> Map.entry(getJobs(table, later).findCurrentId(), later))
-            .stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        new ScriptTargets(environment, script)
+            .streamLaterWrites(table, number)
+            .boxed()
+            .collect(Collectors.toMap(script::formatJobId, Function.identity()));
     return JobStateMachine.findStates(openTable(table), numbersByJobId.keySet()).entrySet().stream()
         .filter(job -> job.getValue().result() != null || job.getValue().intent() != null)
         .map(job -> requireNonNull(numbersByJobId.get(job.getKey())))
@@ -72,8 +59,8 @@ record PublishedStatements(Environment environment, SqlRequest script) {
   }
 
   /** Refuses a named user other than the one who committed a statement's job with {@code state}. */
-  void checkUser(Location table, String jobId, JobState state) {
-    new StateReconciler(openTable(table), jobId).checkUser(state);
+  void checkUser(Location table, int number, JobState state) {
+    new StateReconciler(openTable(table), script.formatJobId(number)).checkUser(state);
   }
 
   /**
@@ -97,36 +84,46 @@ record PublishedStatements(Environment environment, SqlRequest script) {
         || (laterJobs.isEmpty()
             && !table.isInCatalog()
             && Tombstone.read(table).lastPointerNumber() > 0
-            && !predatesJob(head.get(), targets));
+            && !predatesJob(table, targets));
   }
 
-  /** Returns whether {@code head} has a snapshot from before the script's first remaining job. */
-  private boolean predatesJob(TableHead head, ScriptTargets targets) {
+  /**
+   * Returns whether {@code table} has a committed job from before the script's first remaining job.
+   * A drop deletes such a state, while an expiry keeps it.
+   */
+  private boolean predatesJob(Table table, ScriptTargets targets) {
     return IntStream.rangeClosed(1, script.listStatements().size())
         .boxed()
         .flatMap(
             number ->
                 targets
                     .findWrittenTable(number)
-                    .flatMap(table -> findState(table, number))
+                    .flatMap(location -> findState(location, number))
                     .stream())
         .findFirst()
         .filter(
             state ->
-                head.metadata().snapshots().stream()
-                    .anyMatch(snapshot -> snapshot.timestampMillis() < state.openedAtMillis()))
+                JobStateMachine.findStates(table, JobStateMachine.listJobIds(table))
+                    .values()
+                    .stream()
+                    .anyMatch(
+                        other ->
+                            other.result() != null
+                                && other.openedAtMillis() < state.openedAtMillis()))
         .isPresent();
   }
 
   /** Stores the inventory of a statement's inputs outside its {@code table}. */
   void copyInventory(Location table, int number) {
     if (!script.inputs().isEmpty() && !table.isCatalogTable()) {
-      String jobId = getJobs(table, number).findCurrentId();
-      findState(table, jobId)
+      findState(table, number)
           .ifPresent(
               state ->
                   InputChanges.copyInventory(
-                      openTable(table), jobId, state, locateInventory(number)));
+                      openTable(table),
+                      script.formatJobId(number),
+                      state,
+                      locateInventory(number)));
     }
   }
 
@@ -186,14 +183,19 @@ record PublishedStatements(Environment environment, SqlRequest script) {
       Set<Location> writtenTables,
       boolean isScriptFinished,
       boolean shouldRestart) {
-    JobKey key = new JobKey(location, getJobs(location, number).findCurrentId());
+    JobKey key = new JobKey(location, script.formatJobId(number));
     Table table = openTable(location);
     // The state stays COMMITTING for a moment after the version is published.
-    findState(location, key.jobId());
+    findState(location, number);
     StateReconciler reconciler = new StateReconciler(table, key.jobId());
     StateReconciler.Reconciled found = reconciler.reconcileState();
     JobState state = found.observation().map(JobStateMachine.Observation::state).orElse(null);
     CommitResult commit = state == null ? null : state.result();
+    if (state == null && new ScriptTargets(environment, script).isConditional(number)) {
+      throw describeUndoneJob(
+          key,
+          "the table was dropped or restored since, and has no such job. If release 0.4.0 ran the statement, its IF [NOT] EXISTS may instead have skipped it: that release did not record which");
+    }
     if (commit == null) {
       throw describeUndoneJob(
           key,

@@ -17,10 +17,15 @@ import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.planner.QueryPlanner;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.query.statement.SqlRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +87,25 @@ class ChangedDefinitionTest extends StatementTestBase {
         .hasMessageContainingAll("View unpinned.v", "--restart");
     runJob(JobSubmission.of(query).withRestart(true));
     assertThat(selectRows("FROM unpinned.t")).isEqualTo("[[200]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"selected, FROM feed", "inserted, INSERT INTO inserted.t FROM feed"})
+  void planOfEarlierReleaseWithoutViewsIsResumedBesideAnIncompleteFile(
+      String namespace, String sql, @TempDir Path feed) throws IOException {
+    Files.writeString(feed.resolve("a.jsonl"), "{\"n\": 5}\n");
+    runSql("CREATE TABLE " + namespace + ".t (n BIGINT)");
+    Table table = getTable(namespace + "/t");
+    QueryRequest query =
+        QueryRequest.of("job", table.getLocation(), sql, Map.of("feed", List.of(Location.of(feed))))
+            .withMode(WriteMode.APPEND);
+    new QueryPlanner(environment, 1).openJob(query);
+    ReleasedFormat.removePlannedBase(table, "job");
+    Files.writeString(feed.resolve("b.jsonl"), "{\"n\": ");
+
+    runJob(JobSubmission.of(query));
+
+    assertThat(selectRows("FROM " + namespace + ".t")).isEqualTo("[[5]]");
   }
 
   @ParameterizedTest

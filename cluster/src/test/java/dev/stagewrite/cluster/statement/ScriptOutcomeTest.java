@@ -25,6 +25,7 @@ import dev.stagewrite.sql.statement.Statement.ObjectKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,23 @@ class ScriptOutcomeTest extends StatementTestBase {
     runSql("DROP TABLE again.t; CREATE TABLE again.t (a INTEGER)");
 
     assertUndone(script, "Job 'again-2'");
+  }
+
+  @Test
+  void skippedCreationInARecordOfVersion3IsConfirmedAfterAnExpiry() throws IOException {
+    runSql("CREATE TABLE aged.t (a INT); DROP TABLE aged.t; CREATE TABLE aged.t (a INT)");
+    SqlRequest script =
+        SqlRequest.of(
+            "aged", "CREATE TABLE IF NOT EXISTS aged.t (a INT); CREATE TABLE aged.u (a INT)");
+    runScript(script);
+    writeFinishedRecordOfVersion3(script);
+    runSql("INSERT INTO aged.t VALUES (9)");
+    new VersionManager(getTable("aged/t")).expireVersions(Duration.ZERO, 1, /* isDryRun= */ false);
+
+    assertThat(runScript(script).job().isAlreadyCommitted()).isTrue();
+
+    runSql("DROP TABLE aged.t; CREATE TABLE aged.t (a INT)");
+    assertUndone(script, "may instead have skipped it");
   }
 
   @Test

@@ -30,6 +30,21 @@ class TableConstraintTest extends StatementTestBase {
   }
 
   @Test
+  void replacementKeepsNotNullOfANameInAnotherCase() {
+    runSql(
+        """
+        CREATE TABLE folded.t (id INTEGER NOT NULL);
+        CREATE OR REPLACE TABLE folded.t AS SELECT 1 AS ID""");
+
+    assertThatThrownBy(() -> runSql("INSERT INTO folded.t VALUES (NULL)"))
+        .hasMessageContaining("NULL");
+    assertThatThrownBy(() -> runSql("CREATE OR REPLACE TABLE folded.t AS SELECT NULL::INT AS Id"))
+        .hasMessageContaining("NULL");
+    assertThat(selectRows("FROM folded.t")).isEqualTo("[[1]]");
+    verifyTable("folded/t");
+  }
+
+  @Test
   void replacementByAColumnListStatesNotNull() {
     runSql(
         """
@@ -68,6 +83,20 @@ class TableConstraintTest extends StatementTestBase {
     assertRefused(formatCheck("FROM t WHERE NOT is_valid(id)"), "Macro is_valid is outside");
     runSql(formatCheck("WITH customers AS (FROM main.lines) FROM customers WHERE id < 0"));
     assertThatThrownBy(() -> runSql("INSERT INTO billing.lines VALUES (-1)"))
+        .hasMessageContaining("its check returned 1 row");
+  }
+
+  @Test
+  void recursiveCteOfAStoredCheckHidesAWarehouseTable() {
+    runSql("CREATE TABLE orders AS SELECT 77 AS id; CREATE TABLE checked.t AS SELECT 5 AS id");
+    String statement =
+        """
+        ALTER TABLE checked.t SET ('stagewrite.check.valid' = 'WITH RECURSIVE orders(id) AS (
+          %s UNION ALL SELECT id + 1 FROM orders WHERE id < 3) FROM orders JOIN job_result USING (id)')""";
+
+    assertRefused(statement.formatted("FROM orders"), "Table orders is outside");
+    runSql(statement.formatted("SELECT 1"));
+    assertThatThrownBy(() -> runSql("INSERT INTO checked.t VALUES (2)"))
         .hasMessageContaining("its check returned 1 row");
   }
 

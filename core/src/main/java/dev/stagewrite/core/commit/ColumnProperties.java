@@ -4,6 +4,8 @@ import static org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
+import dev.stagewrite.core.job.PlannedBase;
+import dev.stagewrite.core.job.TableProperties;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedField;
@@ -25,7 +28,7 @@ import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the properties by which other engines refer to columns in step with a new schema. */
+/** Keeps the properties that refer to columns in step with a new schema. */
 final class ColumnProperties {
   private static final Pattern COLUMN_PROPERTY_PATTERN =
       Pattern.compile("write\\..+?\\.column\\.(.+)");
@@ -60,6 +63,17 @@ final class ColumnProperties {
           .ifPresent(json -> changes.put(DEFAULT_NAME_MAPPING, json));
     }
     return changes;
+  }
+
+  /** Returns the removals of the JSON declarations whose string fields {@code schema} lacks. */
+  static Map<String, String> listJsonRemovals(TableMetadata metadata, Schema schema) {
+    return PlannedBase.listJsonColumns(metadata).stream()
+        .filter(path -> isStringField(metadata.schema(), path) && !isStringField(schema, path))
+        .collect(Collectors.toMap(path -> TableProperties.JSON_COLUMN_PREFIX + path, path -> ""));
+  }
+
+  private static boolean isStringField(Schema schema, String path) {
+    return Types.StringType.get().equals(schema.findType(path));
   }
 
   private static Optional<String> updateMapping(

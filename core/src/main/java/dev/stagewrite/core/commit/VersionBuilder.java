@@ -78,6 +78,7 @@ final class VersionBuilder {
     MetadataEditor editor = new MetadataEditor(table, head);
     if (head != null) {
       editor.setProperties(change.listColumnProperties(head, schema));
+      editor.setProperties(ColumnProperties.listJsonRemovals(head.metadata(), schema));
     }
     editor.setProperties(job.getPlan().properties());
     FileRemover remover = createRemover(job, ranges, head, schema, editor.getFormatVersion());

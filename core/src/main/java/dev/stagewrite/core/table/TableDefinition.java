@@ -9,8 +9,8 @@ import dev.stagewrite.core.Json;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -74,11 +74,14 @@ public record TableDefinition(
         schemaJson, specJson, writerProperties, sortOrderJson, hasSortOrder, value);
   }
 
-  /** Returns a copy in which the top-level columns {@code names} are required. */
-  public TableDefinition withRequiredColumns(Set<String> names) {
+  /**
+   * Returns a copy in which each top-level column whose name satisfies {@code isRequired} is
+   * required.
+   */
+  public TableDefinition withRequiredColumns(Predicate<String> isRequired) {
     JsonNode schema = schemaJson.deepCopy();
     for (JsonNode field : schema.get("fields")) {
-      if (names.contains(field.get("name").textValue())) {
+      if (isRequired.test(field.get("name").textValue())) {
         ((ObjectNode) field).put("required", true);
       }
     }

@@ -43,12 +43,6 @@ public record PinnedDefinition(String label, Location location, String digest) {
     return job.withAttachments(attachments);
   }
 
-  /** Returns the definitions of a job that is not stored. */
-  public static List<PinnedDefinition> listForDefinition(JobDefinition job) {
-    Payload inventory = job.attachments().get(TableLayout.INVENTORY_NAME);
-    return inventory == null ? List.of() : InputInventory.of(inventory).definitions();
-  }
-
   /** Returns the definitions of an open job. */
   public static List<PinnedDefinition> listForJob(Job job) {
     return InputInventory.find(job).map(InputInventory::definitions).orElse(List.of());

@@ -6,6 +6,9 @@ import dev.stagewrite.core.job.JobDefinition;
 import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
+import dev.stagewrite.planner.QueryPlanner;
+import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.PinnedDefinition;
 import java.util.List;
 import java.util.Optional;
@@ -27,15 +30,23 @@ public final class DefinitionChecker {
 
   /**
    * Refuses to resume a plan of release 0.4.0, which pinned no view or macro, unless {@code
-   * planner} expands none now, or expands them to the same query.
+   * request} names none now, or {@code planner} expands them to the same query. Only the second
+   * case reads the present inputs.
    */
-  public static void checkUnpinnedJob(Job job, JobOpener.Planner planner) {
+  public static void checkUnpinnedJob(Job job, QueryRequest request, JobOpener.Planner planner) {
     if (!job.hasUnpinnedPlan() || job.getTable().getEnvironment().warehouse() == null) {
       return;
     }
+    Optional<TableHead> head = job.getTable().findHead();
+    List<PinnedDefinition> definitions;
     JobDefinition current;
     try {
-      current = planner.defineJob(job.getTable().findHead());
+      definitions =
+          new QueryPlanner(job.getTable().getEnvironment()).listDefinitions(request, head);
+      if (definitions.isEmpty()) {
+        return;
+      }
+      current = planner.defineJob(head);
     } catch (StagewriteException e) {
       throw new StagewriteException(
           e.getCode(),
@@ -43,13 +54,10 @@ public final class DefinitionChecker {
               .formatted(job.getId(), e.getMessage()),
           e);
     }
-    List<String> labels =
-        PinnedDefinition.listForDefinition(current).stream().map(PinnedDefinition::label).toList();
-    if (!labels.isEmpty()
-        && !current.producer().path("sql").equals(job.getPlan().producer().path("sql"))) {
+    if (!current.producer().path("sql").equals(job.getPlan().producer().path("sql"))) {
       throw StagewriteException.ofInvalidInput(
           "One of %s may have been replaced after an earlier release planned job '%s'. Nothing was published. To plan the job again, add --restart",
-          labels, job.getId());
+          definitions.stream().map(PinnedDefinition::label).toList(), job.getId());
     }
   }
 

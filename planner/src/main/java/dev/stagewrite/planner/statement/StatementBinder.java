@@ -15,6 +15,7 @@ import dev.stagewrite.core.table.TableDefinition;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Sql;
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.planner.assignment.JsonColumns;
 import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.PinnedDefinition;
@@ -71,22 +72,29 @@ public final class StatementBinder {
   /** Binds {@code request}, whose parameters are bound, and whose table has {@code head}. */
   public static Binding bindRequest(
       Environment environment, Engine engine, QueryRequest request, Optional<TableHead> head) {
+    return new StatementBinder(environment, engine, request, head).bindWithChecks();
+  }
+
+  /** Returns the views and macros that {@link #bindRequest} expands. */
+  public static List<PinnedDefinition> listDefinitions(
+      Environment environment, Engine engine, QueryRequest request, Optional<TableHead> head) {
     StatementBinder binder = new StatementBinder(environment, engine, request, head);
-    Binding binding =
-        StatementParser.isWrite(request.sql()) ? binder.bindStatement() : binder.bindQuery();
+    binder.bindWithChecks();
+    return binder.resolver.listDefinitions();
+  }
+
+  private Binding bindWithChecks() {
+    Binding binding = StatementParser.isWrite(request.sql()) ? bindStatement() : bindQuery();
     TableProperties.listChecks(Optional.empty(), binding.request().properties(), request.mode())
-        .forEach(binder::checkStoredNames);
+        .forEach(this::checkStoredNames);
     // The names of a check's own scope have no namespace.
     List<String> checks =
-        request.checks().stream()
-            .map(check -> binder.resolveIfValid(check, name -> false))
-            .toList();
+        request.checks().stream().map(check -> resolveIfValid(check, name -> false)).toList();
     return new Binding(
-        binder.resolver.addInputs(binding.request().withChecks(checks)),
+        resolver.addInputs(binding.request().withChecks(checks)),
         binding.head(),
         job ->
-            PinnedDefinition.addToJob(
-                binding.completion().apply(job), binder.resolver.listDefinitions()));
+            PinnedDefinition.addToJob(binding.completion().apply(job), resolver.listDefinitions()));
   }
 
   /** Returns the mode of the job of {@code statement}. */
@@ -247,11 +255,15 @@ public final class StatementBinder {
                 : create.columns().stream()
                     .filter(Statement.ColumnDefinition::isRequired)
                     .map(Statement.ColumnDefinition::name))
+            .map(SqlTypes::foldName)
             .collect(Collectors.toSet());
     return new Binding(
         resolved,
         head,
-        job -> job.withDefinition(job.definition().withRequiredColumns(requiredNames)));
+        job ->
+            job.withDefinition(
+                job.definition()
+                    .withRequiredColumns(name -> requiredNames.contains(SqlTypes.foldName(name)))));
   }
 
   private Map<String, String> listProperties(Statement.CreateTable create) {

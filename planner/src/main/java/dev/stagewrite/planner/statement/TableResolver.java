@@ -115,9 +115,10 @@ public final class TableResolver {
     }
     return Stream.concat(
             definitions.stream().map(PinnedDefinition::label),
-            parseQuery(sql).listExternalTables().stream()
-                .filter(table -> isExternalTable(table, isLocalName))
-                .map(table -> "Table " + String.join(".", table.path())))
+            new TableReferences(sql, this::parseQuery, name -> true)
+                .listExternalTables().stream()
+                    .filter(table -> isExternalTable(table, isLocalName))
+                    .map(table -> "Table " + String.join(".", table.path())))
         .findFirst();
   }
 

@@ -79,6 +79,11 @@ public final class TableReferences {
     }
   }
 
+  /** Returns the tables that name no CTE, also not a recursive one from its own step. */
+  public List<NamedTable> listExternalTables() {
+    return query.listExternalTables().stream().filter(externalTables::contains).toList();
+  }
+
   /**
    * Returns the text in which each table that satisfies {@code filter} is replaced by the name or
    * subquery that {@code resolver} returns, if any. The table's name remains as its alias, with its
