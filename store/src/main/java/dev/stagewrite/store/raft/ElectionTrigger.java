@@ -31,7 +31,8 @@ final class ElectionTrigger {
     List<Integer> members = topology.getMembers(groupIndex);
     candidateOrder =
         Map.Entry.<Integer, ReplicaStatus>comparingByValue(
-                Comparator.comparing(ReplicaStatus::toLastEntry))
+                Comparator.comparing(ReplicaStatus::toLastEntry)
+                    .thenComparing(ReplicaStatus::hasSpace))
             .thenComparingInt(candidate -> -members.indexOf(candidate.getKey()));
   }
 

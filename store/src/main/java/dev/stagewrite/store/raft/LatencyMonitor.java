@@ -1,9 +1,10 @@
 package dev.stagewrite.store.raft;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -30,7 +31,7 @@ final class LatencyMonitor {
 
   private final LongSupplier millisClock;
   private final IntFunction<CompletableFuture<?>> sendProbe;
-  private final Map<Integer, Member> members = new TreeMap<>();
+  private final Map<Integer, Member> members = new LinkedHashMap<>();
   private long pollCount;
   private int leaderIndex = NO_NODE;
   private int replacedLeaderIndex = NO_NODE;
@@ -94,6 +95,14 @@ final class LatencyMonitor {
   /** Returns whether this node is slow, or else both others are. */
   boolean areAllMembersSlow() {
     return !members.isEmpty() && members.values().stream().allMatch(Member::isSlow);
+  }
+
+  /** Returns the first of the other members that is not slow, or else the least slow one. */
+  int selectResponsiveMember() {
+    return members.values().stream()
+        .min(Comparator.comparingLong(member -> member.isSlow() ? member.meanMillis : 0))
+        .orElseThrow()
+        .nodeIndex;
   }
 
   /** Returns the mean latencies of the last window, by node index. */

@@ -32,7 +32,8 @@ final class LeaderDiskMonitor {
   }
 
   /** Is called at every poll, with the statuses of the members that respond. */
-  void checkDisk(RaftMember member, Map<Integer, ReplicaStatus> peers) throws IOException {
+  void checkDisk(RaftMember member, Map<Integer, ReplicaStatus> peers, LatencyMonitor latencies)
+      throws IOException {
     areFollowersFull =
         !peers.isEmpty() && peers.values().stream().noneMatch(ReplicaStatus::hasSpace);
     slowPollCount =
@@ -40,7 +41,7 @@ final class LeaderDiskMonitor {
     if (slowPollCount >= POLL_LIMIT) {
       slowPollCount = 0;
       balancer.recordSlowDisk();
-      transferLeadership(member, "slow");
+      transferLeadership(member, latencies, "slow");
     }
     if (otherMembers.isEmpty() || !member.isLeader() || environment.directory().hasSpace()) {
       fullPollCount.set(0);
@@ -50,7 +51,7 @@ final class LeaderDiskMonitor {
     // Unless both followers have space, every majority includes a full disk.
     if (peers.values().stream().filter(ReplicaStatus::hasSpace).count() == otherMembers.size()) {
       fullPollCount.set(0);
-      transferLeadership(member, "full");
+      transferLeadership(member, latencies, "full");
     }
   }
 
@@ -67,12 +68,14 @@ final class LeaderDiskMonitor {
     }
   }
 
-  private void transferLeadership(RaftMember member, String diskState) throws IOException {
+  private void transferLeadership(RaftMember member, LatencyMonitor latencies, String diskState)
+      throws IOException {
+    int targetIndex = latencies.selectResponsiveMember();
     LOGGER.warn(
         "group={} transfers leadership to node {}: the local disk is {}",
         groupIndex,
-        otherMembers.get(0),
+        targetIndex,
         diskState);
-    member.transferLeadership(otherMembers.get(0));
+    member.transferLeadership(targetIndex);
   }
 }

@@ -294,7 +294,7 @@ public final class Replica implements AutoCloseable {
           latencies.areAllMembersSlow() ? Map.of() : statuses)) {
         current.findLeader().ifPresent(leaderIndex -> requestLeadership(leaderIndex, own));
       }
-      diskMonitor.checkDisk(current, statuses);
+      diskMonitor.checkDisk(current, statuses, latencies);
     }
   }
 

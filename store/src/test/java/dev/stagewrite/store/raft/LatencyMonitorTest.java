@@ -66,6 +66,16 @@ class LatencyMonitorTest {
   }
 
   @Test
+  void selectsFirstMemberUnlessItIsSlowAndSecondIsFaster() {
+    countWindowsUntilSlow(2, 80, 1);
+    assertThat(monitor.selectResponsiveMember()).isEqualTo(0);
+    countWindowsUntilSlow(2, 400, 1);
+    assertThat(monitor.selectResponsiveMember()).isEqualTo(1);
+    countWindowsUntilSlow(2, 400, 3000);
+    assertThat(monitor.selectResponsiveMember()).isEqualTo(0);
+  }
+
+  @Test
   void doublesDelayWhileLoadFollowsLeadership() {
     for (int expected = 2; expected <= 32; expected *= 4) {
       assertThat(countWindowsUntilSlow(0, 400, 1)).isEqualTo(expected);

@@ -54,6 +54,14 @@ class LeaderSelectionTest {
   }
 
   @Test
+  void prefersCandidateWithSpaceOnlyAmongEqualLogs() {
+    ReplicaStatus full = new ReplicaStatus(1, 1, 5, true, false, 1000, false);
+    assertThat(listCandidates(Map.of(0, createLeaderless(5), 1, full))).containsExactly(0);
+    assertThat(listCandidates(Map.of(0, createLeaderless(4), 1, full))).containsExactly(1);
+    assertThat(listCandidates(Map.of(0, full, 1, full))).containsExactly(1);
+  }
+
+  @Test
   void startsNoElectionWithoutSecondLeaderlessMember() {
     assertThat(listCandidates(Map.of(1, createLeaderless(6), 2, HEALTHY))).isEmpty();
     assertThat(listCandidates(Map.of(1, createLeaderless(6)))).isEmpty();

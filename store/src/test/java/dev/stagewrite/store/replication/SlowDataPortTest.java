@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Data ports hold their requests while Raft messages pass, as on nodes that lack CPU time. */
 class SlowDataPortTest {
+  private static final long ALLOCATED_BYTES = Long.MAX_VALUE / 2;
   private static final byte[] VALUE = {1};
   @TempDir Path root;
   private TestCluster cluster;
@@ -39,6 +40,14 @@ class SlowDataPortTest {
 
     cluster.healNetwork();
     cluster.waitUntilBalanced();
+  }
+
+  @Test
+  void fullLeaderTransfersLeadershipToResponsiveMember() {
+    cluster.blockDataPort(0);
+    waitUntil("a follower leads", () -> cluster.isLeader(1, 0) || cluster.isLeader(2, 0));
+    cluster.getDataDirectory(2).releaseSpace(-ALLOCATED_BYTES);
+    waitUntil("node 1 leads group 2", () -> cluster.isLeader(1, 2));
   }
 
   @Test
