@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.Sleeper;
 import dev.stagewrite.core.testing.TestTable;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -153,6 +154,7 @@ class AwsBehaviorTest {
 
   @Test
   void waitsForACompletionThatSendsStatus200BeforeItsResult() {
+    Duration stallTimeout = Duration.ofSeconds(3);
     responder =
         (request, output) -> {
           output.print(formatResponse(200, "ETag: part", "<?xml version=\"1.0\"?> "));
@@ -160,13 +162,14 @@ class AwsBehaviorTest {
             output.print(
                 "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
           } else if (request.startsWith("POST")) {
+            Sleeper.SYSTEM.sleep(stallTimeout.multipliedBy(2));
             output.print(
                 " <CompleteMultipartUploadResult><ETag>whole</ETag></CompleteMultipartUploadResult>");
           }
         };
     try (SdkObjectStore store =
         new SdkObjectStore(
-            createSettings(Duration.ofMinutes(1)).withMaximumPutBytes(1), SdkOptions.DEFAULT)) {
+            createSettings(stallTimeout).withMaximumPutBytes(1), SdkOptions.DEFAULT)) {
       Payload payload = Payload.of(new byte[2]);
       assertThat(store.putObject(OBJECT, payload, WriteCondition.NONE)).contains("whole");
     }
