@@ -1,4 +1,7 @@
-"""Runs the script of each known issue, and expects it to fail on its own assertion."""
+"""Runs the script of each known issue, and expects it to fail on its own assertion.
+
+The regression tests that need the same support run beside them, and must pass.
+"""
 
 import contextlib
 import os
@@ -17,6 +20,11 @@ import tomllib
 DIRECTORY = Path(__file__).resolve().parent
 ISSUES = tomllib.loads((DIRECTORY / "issues.toml").read_text())
 FAILURE_PATTERNS: dict[str, str] = ISSUES["races"] | ISSUES["deterministic"]
+REGRESSION_SCRIPTS = [
+    "full_node_receives_snapshot",
+    "full_follower_reopens_after_deletes",
+]
+SCRIPTS = [*REGRESSION_SCRIPTS, *FAILURE_PATTERNS]
 TIMEOUT_SECONDS = 600
 FIRST_PORT = 11100
 PORTS_PER_SCRIPT = 60
@@ -29,7 +37,7 @@ class KnownFailure(Exception):
 
 
 def run_script(name: str) -> subprocess.CompletedProcess[str]:
-    first_port = FIRST_PORT + PORTS_PER_SCRIPT * list(FAILURE_PATTERNS).index(name)
+    first_port = FIRST_PORT + PORTS_PER_SCRIPT * SCRIPTS.index(name)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch_directory:
         log_path = Path(scratch_directory, "script.log")
         with log_path.open("w") as log_file:
@@ -63,8 +71,8 @@ def runs(request: pytest.FixtureRequest) -> Iterator[Runs]:
     executor = ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // CORES_PER_SCRIPT))
     yield {
         name: executor.submit(run_script, name)
-        for name in FAILURE_PATTERNS
-        if f"test_issue[{name}]" in selected_tests
+        for name in SCRIPTS
+        if {f"test_issue[{name}]", f"test_regression[{name}]"} & selected_tests
     }
     executor.shutdown(cancel_futures=True)
 
@@ -94,6 +102,12 @@ def test_issue(name: str, runs: Runs) -> None:
     )
 
 
+@pytest.mark.parametrize("name", REGRESSION_SCRIPTS)
+def test_regression(name: str, runs: Runs) -> None:
+    result = runs[name].result()
+    assert result.returncode == 0, result.stdout[-4000:]
+
+
 def test_every_script_is_listed() -> None:
     scripts = {path.stem for path in DIRECTORY.glob("*.py")} - {Path(__file__).stem}
-    assert scripts == set(FAILURE_PATTERNS)
+    assert scripts == set(SCRIPTS)
