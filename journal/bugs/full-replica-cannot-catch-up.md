@@ -14,6 +14,9 @@ A full disk only selects the moment. A member of release 0.4.0 lacks the call, a
 
 Refusing entries before the last byte was rejected: the deletes are behind those entries in the log.
 
-**Test.** `FullReplicaTest`. On processes with a disk quota, the node was ready 8 s after its disk had filled in the first case, and 11 s in the second.
+**Tests.** `FullReplicaTest` injects a failed chunk, and frees the space itself. `full_follower_reopens_after_deletes.py` and `full_node_receives_snapshot.py`, in `known-issues/`, fill a disk that keeps its size; without the fix, neither node was ready after 180 s. On processes with a disk quota, the node was ready 8 s after its disk had filled in the first case, and 11 s in the second.
 
 **What remains.** A node whose groups' small objects exceed its space stays closed, even if its large objects have since been deleted. Until a copy ends, a damaged replica of that group cannot be replaced.
+
+Each group counts the same free bytes. An independent tester (a model) overfilled one node with 5,200 values of 60 kB, and deleted 1,500. All three replicas were discarded, and the third snapshot did not fit into the remaining 59 MiB.
+It was resent every 11 s, until 1,100 more values were deleted. The other two members held every entry throughout.
