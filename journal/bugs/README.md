@@ -231,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [fractional-limit](fractional-limit.md) | A local query truncated LIMIT 10.6 |
 | [full-node-loses-short-log](full-node-loses-short-log.md) | A full node that missed 10 MB of log was sent a snapshot of 57 MB |
 | [full-node-needs-snapshot](full-node-needs-snapshot.md) | A full node that missed tens of thousands of deletes needed a snapshot |
+| [full-node-returns-group-to-slow-leader](full-node-returns-group-to-slow-leader.md) | A nearly full node returned its group to the slow leader |
 | [full-node-stops-merged-job](full-node-stops-merged-job.md) | One nearly full store node stopped a merged job |
 | [full-replica-cannot-catch-up](full-replica-cannot-catch-up.md) | A full replica could not reach the deletes that would free it |
 | [full-store-purges-needed-log](full-store-purges-needed-log.md) | A full store purged log entries that a stopped node needed |
@@ -301,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [launcher-uses-partial-library](launcher-uses-partial-library.md) | A command started with a library that another was deleting |
 | [leader-search-overloads-group](leader-search-overloads-group.md) | The search for a leader kept its group down |
 | [least-of-intervals](least-of-intervals.md) | least() billed 30 hours as 48 |
+| [linkage-error-poisons-engine](linkage-error-poisons-engine.md) | A disk that was full at a worker's first batch failed later jobs as invalid input |
 | [list-function-alters-stored-value](list-function-alters-stored-value.md) | A list or struct function let a stored value be rounded |
 | [local-correlated-limit-takes-any-row](local-correlated-limit-takes-any-row.md) | A local correlated LIMIT took any row of an input |
 | [local-order-under-in-subquery](local-order-under-in-subquery.md) | A local query lost a sort below IN (subquery) |
@@ -465,6 +467,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [single-node-log-damage](single-node-log-damage.md) | A single node took log damage for a torn append |
 | [single-node-log-end](single-node-log-end.md) | A single node started on a log that had lost its end |
 | [single-node-loses-last-entry](single-node-loses-last-entry.md) | A single node lost its last acknowledged entry |
+| [slow-adopter-stalls-consumers](slow-adopter-stalls-consumers.md) | One slow or half-broken adopter stalled every consumer |
 | [slow-catalog-takeovers](slow-catalog-takeovers.md) | A slow catalog made healthy coordinators replace each other |
 | [slow-copy-hides-spare](slow-copy-hides-spare.md) | A merged job never left a slow store node for the second copy |
 | [slow-disks-never-elect](slow-disks-never-elect.md) | A group on slow disks gave up its leader, and elected no other |

@@ -370,6 +370,16 @@ class HotKeyTest {
   }
 
   @Test
+  void knownIssueKeyOfAPreservedSideHasConditionThatCanFail() {
+    String sql = "SELECT id, n FROM e LEFT JOIN (FROM d WHERE k = 7) ON k = hot AND sqrt(id) > 9";
+    List<String> stageSql =
+        QueryPlan.of(runQuery(sql, 1)).stages().stream().map(StagePlan::sql).toList();
+
+    assertThatThrownBy(() -> assertThat(stageSql).anyMatch(text -> text.contains("_left_match")))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void givesRangesNoSecondPlan() {
     assertThat(QueryPlan.of(runQuery("SELECT lag(id) OVER (ORDER BY id) AS a FROM e", 1)).stages())
         .noneMatch(stage -> stage.sql().contains("lag(") && stage.hotKeys() != null);

@@ -3,6 +3,7 @@ package dev.stagewrite.core.table;
 import static dev.stagewrite.core.job.WriteMode.APPEND;
 import static dev.stagewrite.core.testing.TestTable.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
@@ -77,6 +78,31 @@ class CatalogAuditTest extends CatalogTestBase {
         };
 
     assertDefect(new Committer(job), "has deleted one of its files");
+  }
+
+  @Test
+  void knownIssueSuccessorReportsFileThatWasDeletedDuringCommit() {
+    Job job = fixture.stageJob("job", APPEND, "b");
+    Location file = job.findFragment(0, null).orElseThrow().files().get(0).location();
+    catalog.fault =
+        (request, handler) -> {
+          if (request.body() == null) {
+            return handler.get();
+          }
+          fixture.store.deleteObjects(List.of(file));
+          handler.get();
+          catalog.fault =
+              (laterRequest, laterHandler) -> {
+                throw new IllegalStateException("injected");
+              };
+          throw new IllegalStateException("injected");
+        };
+    assertThatThrownBy(new Committer(job)::commitJob).isInstanceOf(StagewriteException.class);
+    catalog.fault = TestCatalog.NO_FAULT;
+
+    String defect = new Committer(Job.load(fixture.table, "job")).commitJob().defect();
+
+    assertThatThrownBy(() -> assertThat(defect).isNotNull()).isInstanceOf(AssertionError.class);
   }
 
   /** That cleanup deletes the staged manifests, of which the snapshot has copies. */

@@ -163,6 +163,20 @@ class RewritePipelineTest {
     assertThat(queryRows(sql)).isEqualTo(expectedValues);
   }
 
+  @Test
+  void knownIssueShortensGuardedInListWhoseOperandOftenFails() {
+    String items =
+        IntStream.range(2, 1200).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+    String sql =
+        rewriteSql(
+            "FROM (VALUES ('2027'), ('a')) x(v) WHERE v IN (SELECT 'a') OR year(strptime(v, '%Y')) IN ("
+                + items
+                + ")");
+
+    assertThatThrownBy(() -> assertThat(sql).contains("json_each"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @ParameterizedTest
   @CsvFileSource(resources = "refusals.txt", delimiterString = " => ", quoteCharacter = '`')
   void refusesQuery(String ruleName, String sql, String expectedMessage) {
