@@ -12,4 +12,6 @@ The scans recorded only exceptions and lack of memory, so DuckDB passed this err
 
 **Tests.** `BlockRoundTripTest.linkageErrorOfAScanIsNoInvalidInput` got `INVALID_INPUT`. In `ProcessExecutorTest.processThatCannotUnpackALibraryIsReplaced`, the second batch failed too.
 
+The tester's script now commits all four jobs.
+
 **Cost.** The exit restarts the other attempts of the process, and repeats with each failed attempt while the disk stays full.

@@ -93,6 +93,9 @@ final class WorkerClient {
    */
   private static final int WORKERS_PER_TIMEOUT = 100;
 
+  /** A probe repeats this much of each failed range, since a link may lose only large packets. */
+  private static final long PROBE_LIMIT_BYTES = 64 << 10;
+
   private static final int CONNECTION_CHECK_MILLIS = 1500;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration PROBE_DELAY = Duration.ofSeconds(2);
@@ -389,14 +392,25 @@ final class WorkerClient {
                 || elapsedNanos >= BUSY_TIMEOUT.toNanos()
                 || silentNanos >= CONNECTED_TIMEOUT_FACTOR * timeout.toNanos()
                 || (silentNanos >= timeout.toNanos() && !acceptsConnection(holder));
-        if (!isLost) {
-          Sleeper.SYSTEM.sleep(RETRY_DELAY);
-        } else if (losses.asMap().put(holder, e.toString()) == null) {
-          probeExecutor.execute(() -> probeWorker(holder, reads.get(0).location(), timeout));
-          reportUnreachable.run();
+        if (isLost) {
+          if (losses.asMap().put(holder, e.toString()) == null) {
+            List<RangeRead> probe = reads.stream().map(WorkerClient::createProbeRead).toList();
+            probeExecutor.execute(() -> probeWorker(holder, probe, timeout));
+            reportUnreachable.run();
+          }
+          return describeLoss(reads, e.toString());
         }
+        Sleeper.SYSTEM.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  private static RangeRead createProbeRead(RangeRead failed) {
+    return new RangeRead(
+        failed.location(),
+        failed.offset(),
+        Math.min(failed.length(), PROBE_LIMIT_BYTES),
+        (position, data) -> data.position(data.limit()));
   }
 
   /** The kernel accepts a connection even while the worker's process gets no CPU time. */
@@ -409,13 +423,12 @@ final class WorkerClient {
     }
   }
 
-  private void probeWorker(WorkerAddress holder, Location location, Duration expiredTimeout) {
-    List<RangeRead> probe =
-        List.of(new RangeRead(location, 0, 1, (position, data) -> data.position(data.limit())));
+  private void probeWorker(WorkerAddress holder, List<RangeRead> probe, Duration expiredTimeout) {
     while (losses.getIfPresent(holder) != null && !isDeclaredLost(holder)) {
       try {
         // A port that answers without the file belongs to a restarted worker, which was not late.
-        boolean hasFile = requestRanges(holder, probe, BUSY_TIMEOUT, new AtomicLong()).isEmpty();
+        boolean hasFile =
+            requestRanges(holder, probe, BUSY_TIMEOUT, new AtomicLong()).size() < probe.size();
         losses.invalidate(holder);
         if (hasFile) {
           extendTimeout(expiredTimeout);

@@ -72,6 +72,32 @@ class WorkerClientTest {
   }
 
   @Test
+  void workerThatDeliversOnlySmallResponsesStaysLost() {
+    server.removeContext("/");
+    server.createContext(
+        "/",
+        exchange -> {
+          if (exchange.getRequestURI().getPath().endsWith(",1")) {
+            serveRequest(exchange);
+          } else {
+            requestCount.incrementAndGet();
+            clock.addAndGet(TIMEOUT.toNanos());
+            exchange.close();
+          }
+        });
+    responseGate.complete(null);
+    Location location = new Location(OBJECT + getAddress().toSuffix());
+    List<RangeRead> reads = List.of(new RangeRead(location, 0, 100_000, (position, data) -> {}));
+
+    assertThat(client.readRanges(getAddress(), reads, () -> {})).containsOnlyKeys(location);
+    // The fifth request is the second probe.
+    waitUntil(() -> requestCount.get() >= 5 || client.isUsableAdopter(getAddress()));
+    assertThat(readByte(client)).isEqualTo(LOST);
+    assertThat(client.getLossTimeout()).isEqualTo(TIMEOUT);
+    client.setLostWorkers(Set.of("1"));
+  }
+
+  @Test
   void oneOfHundredsOfWorkersMayAnswerLate() {
     client.expectWorkers(600);
     assertThat(client.getLossTimeout()).isEqualTo(TIMEOUT.multipliedBy(7));
