@@ -179,15 +179,15 @@ class JdbcValueTest {
   }
 
   @Test
-  void bindsTheEndOfTheDayAndDescribesTheExecutedQuery() throws SQLException {
+  void bindsMidnightOfAnyDayAndDescribesTheExecutedQuery() throws SQLException {
     try (PreparedStatement query = connection.prepareStatement("SELECT ?, ?")) {
-      query.setTime(1, Time.valueOf("24:00:00"));
+      query.setTime(1, new Time(86_400_000), Calendar.getInstance(TimeZone.getTimeZone("UTC")));
       query.setInt(2, 5);
 
       ResultSet result = query.executeQuery();
 
       assertThat(query.getMetaData().getColumnType(2)).isEqualTo(Types.INTEGER);
-      assertThat(readRows(result)).containsExactly("24:00:00|5");
+      assertThat(readRows(result)).containsExactly("00:00:00|5");
     }
   }
 

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Formats parameters as SQL. A string is a quote and its raw text, which the coordinator quotes.
  */
 final class Literals {
-  static final String END_OF_DAY = formatCast("24:00:00", "TIME");
-
   private static final int MAXIMUM_PRECISION = 38;
   private static final String TEXT_PREFIX = "'";
 

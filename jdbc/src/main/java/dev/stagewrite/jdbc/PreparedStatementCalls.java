@@ -48,9 +48,6 @@ final class PreparedStatementCalls extends StatementCalls {
   private static final Set<Integer> TIME_TYPES =
       Set.of(Types.DATE, Types.TIME, Types.TIMESTAMP, Types.TIMESTAMP_WITH_TIMEZONE);
 
-  /** The fields of {@code Time.valueOf("24:00:00")}. */
-  private static final LocalDateTime END_OF_FIRST_DAY = LocalDateTime.of(1970, 1, 2, 0, 0);
-
   private final String sql;
   private final TreeMap<Integer, String> literals = new TreeMap<>();
   private final List<List<String>> batch = new ArrayList<>();
@@ -114,12 +111,7 @@ final class PreparedStatementCalls extends StatementCalls {
     if (value instanceof Date date) {
       converted = LegacyTimes.toLocalDateTime(date, calendar).toLocalDate();
     } else if (value instanceof Time time) {
-      LocalDateTime fields = LegacyTimes.toLocalDateTime(time, calendar);
-      if (fields.equals(END_OF_FIRST_DAY)) {
-        literals.put(index, Literals.END_OF_DAY);
-        return;
-      }
-      converted = fields.toLocalTime();
+      converted = LegacyTimes.toLocalDateTime(time, calendar).toLocalTime();
     } else if (value instanceof Timestamp timestamp) {
       converted = convertTimestamp(index, timestamp, calendar);
     }
