@@ -6,4 +6,5 @@
 - **Fix:** Every write is staged before it commits. If a pre-hook's staged write is to the model's table, the adapter looks up the id then, and aborts the write if the id is published.
   An append that commits after that lookup is later than the write's plan, so the write cannot delete its rows.
 - **What failed:** Skipping all pre-hooks of a published id. Another tester found that a model then lacked a table that its hook creates, and that an overlapping retry still lost the day.
+  The lookup then failed for a hook that drops the table and creates it again, so a missing table now has no published id.
 - **Test:** `test_pre_hook_deletes_no_rows_of_a_published_job_id`.

@@ -675,6 +675,22 @@ def test_cancellation_aborts_a_named_job_that_no_poll_has_reported(cluster, proj
     assert client.get_progress(table, f"{project.schema}-1").phase == "FAILED"
 
 
+def test_pre_hook_can_create_the_table_again(project):
+    hook = (
+        "{% if is_incremental() %} DROP TABLE {{ this }};"
+        " CREATE TABLE {{ this }} AS SELECT '0' AS day {% endif %}"
+    )
+    options = f"job_id=var('day'), pre_hook={json.dumps(hook)}"
+    write_incremental(
+        project, "days", f"{options}, job_key='day'", "SELECT '{{ var('day') }}' AS day"
+    )
+
+    for _ in range(2):
+        project.run_dbt("run --select days", "1")
+
+    assert project.read_rows("days") == [("0",), ("1",)]
+
+
 def test_aborted_job_id_takes_other_sql(cluster, project):
     project.write_model("days", JOB_MODEL)
     command = "run --select days"

@@ -22,7 +22,7 @@ from dbt.adapters.stagewrite.connections import (
     StagewriteConnectionManager,
     create_response,
 )
-from stagewrite import JobProgress, JobUndoneError, StatementResult
+from stagewrite import InvalidInputError, JobProgress, JobUndoneError, StatementResult
 
 _CATALOG_COLUMNS = [
     "table_database",
@@ -353,7 +353,13 @@ class StagewriteAdapter(SQLAdapter):
         def should_skip(write: JobProgress) -> bool:
             if write.key.table != location:
                 return False
-            definition = self._read_definition(f"TABLE {table}")
+            try:
+                definition = self._read_definition(f"TABLE {table}")
+            except DbtRuntimeError as error:
+                # A hook has dropped the table, and with it every published id.
+                if isinstance(error.__cause__, InvalidInputError):
+                    return False
+                raise
             scope = table + self.parse_build_id(definition)
             jobs = (
                 self._get_script_job(location, script_id)
