@@ -476,6 +476,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [slow-leader-keeps-group](slow-leader-keeps-group.md) | A leader without CPU time kept its group |
 | [slow-peer-reads-time-out](slow-peer-reads-time-out.md) | Slow reads between nodes never ended, or were reported as lost |
 | [slow-writes-multiply-traffic](slow-writes-multiply-traffic.md) | Slow writes multiplied their own traffic, and caused elections |
+| [small-probe-readmits-broken-worker](small-probe-readmits-broken-worker.md) | One worker that dropped its large packets stalled a job |
 | [small-window-objects-flood-store](small-window-objects-flood-store.md) | Small exchange objects flooded the store |
 | [snapshot-keeps-conflicting-tail](snapshot-keeps-conflicting-tail.md) | A received snapshot kept a conflicting log |
 | [snapshot-transfer-repeats](snapshot-transfer-repeats.md) | A snapshot transfer repeated under steady writes |
