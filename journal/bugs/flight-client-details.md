@@ -4,6 +4,7 @@
 
 | Symptom | Cause | Fix | Test in `JdbcTest` or `JdbcValueTest` |
 |---|---|---|---|
+| `setQueryTimeout(Integer.MAX_VALUE)` failed a query at once | Its milliseconds overflow in Arrow's driver | That driver gets at most 24 days | `largestQueryTimeoutDoesNotExpire` |
 | The parameter 24:00 became 00:00 in Arrow | `LocalTime` wraps | It is bound as `24:00:00`, and a time outside a day is refused. The same rule for `java.sql.Time` was undone: that class shows 24:00 as 00:00, and a tester found that a calendar's midnight then deleted too many rows | `bindsAnArrowTimeOfAtMost24Hours`, `bindsMidnightOfAnyDayAndDescribesTheExecutedQuery` |
 | A query timeout ended no query after its first rows | Arrow's driver applies it only to the first batch | `RowTimeout` adds up the waits in `next`. A deadline would fail a slow reader, and a limit for each wait would end no endless result | `queryTimeoutEndsAQueryAfterItsFirstRows` |
 | `SELECT ?` declared a string, and sent an integer | Flight SQL makes a prepared statement's schema a guess | After an execution, JDBC returns the result's metadata | `bindsMidnightOfAnyDayAndDescribesTheExecutedQuery` |

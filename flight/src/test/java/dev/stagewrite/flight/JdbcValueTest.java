@@ -191,6 +191,16 @@ class JdbcValueTest {
     }
   }
 
+  @Test
+  void largestQueryTimeoutDoesNotExpire() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(Integer.MAX_VALUE);
+
+      assertThat(readRows(statement.executeQuery("SELECT count(*) FROM range(50000000)")))
+          .containsExactly("50000000");
+    }
+  }
+
   /** An expected failure: the query should return 1.3. */
   @Test
   void knownIssueLongParameterIsRefusedForAnInteger() throws SQLException {

@@ -80,7 +80,8 @@ class StatementCalls extends Calls<Statement> {
   }
 
   private void startQuery(PreparedStatement prepared) throws SQLException {
-    prepared.setQueryTimeout(timeoutSeconds);
+    // Arrow's driver holds it as an int of milliseconds.
+    prepared.setQueryTimeout(Math.min(timeoutSeconds, Integer.MAX_VALUE / 1000));
     long startNanos = System.nanoTime();
     try {
       ResultSet rows = prepared.executeQuery();
