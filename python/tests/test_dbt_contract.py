@@ -649,6 +649,24 @@ def test_pre_hook_deletes_no_rows_of_a_published_job_id(cluster, project):
     assert project.read_rows("days") == [("1",), ("2",)]
 
 
+def test_known_issue_pre_hook_continues_after_its_skipped_write(project):
+    runs = f"{project.schema}.runs"
+    project.run_sql(f"CREATE TABLE {runs} (id INTEGER)")
+    write_incremental(project, "days", "job_id=var('day')", "SELECT 1 AS day")
+    project.run_dbt("run --select days", "1")
+    hook = f"DELETE FROM {project.schema}.days; INSERT INTO {runs} VALUES (1)"
+    write_incremental(
+        project, "days", f"job_id=var('day'), pre_hook='{hook}'", "SELECT 1 AS day"
+    )
+
+    project.run_dbt("run --select days", "1")
+
+    assert project.read_rows("days") == [(1,)]
+    rows = project.read_rows("runs")
+    with pytest.raises(AssertionError):
+        assert rows == [(1,)]
+
+
 def test_cancellation_aborts_a_named_job_that_no_poll_has_reported(cluster, project):
     project.run_sql(f"CREATE TABLE {project.schema}.ids AS SELECT 1 AS id")
     client = cluster.create_client()
