@@ -26,3 +26,6 @@ In a JSON input with `error-column`, such a value had become an error row. It no
 untyped NULLs for the inferred numbers, which shows those that lie beside text, and then with text for them, which shows any conflicting use.
 
 **Test.** `InferredTypeTest.textOfCodeDoesNotDependOnOtherCells`, `computedTextOfAmountHasScaleOfItsType`, `respelledCodeIsNoErrorRow` and `numberBesideTextKeepsItsCharacters`. `known-issues/selected_cast_respells_code.py` shows what remains.
+
+An independent tester (a model) found that the check also failed `code::VARCHAR <> ''` and `nullif(code::VARCHAR, '')::DOUBLE`. A constant without digits equals no spelling of a number,
+so such a comparison does not count (`InferredTypeTest.comparisonWithTextWithoutDigitsNeedsNoExactSpelling`).

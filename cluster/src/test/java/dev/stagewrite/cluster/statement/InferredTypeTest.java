@@ -38,6 +38,19 @@ class InferredTypeTest extends AssignmentTestBase {
     assertThat(run(sql)).isEqualTo("[[8471.3]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM feed WHERE code::VARCHAR <> ''",
+        "SELECT count(*) FROM feed WHERE code::VARCHAR NOT IN ('', 'N/A')",
+        "SELECT count(nullif(code::VARCHAR, '')::DOUBLE) FROM feed"
+      })
+  void comparisonWithTextWithoutDigitsNeedsNoExactSpelling(String sql) throws IOException {
+    writeFeed("csv", "id,code\n1,8471.3\n2,8471.41\n");
+
+    assertThat(run(sql)).isEqualTo("[[2]]");
+  }
+
   @Test
   void respelledCodeIsNoErrorRow() throws IOException {
     writeFeed("jsonl", "{\"code\": 8471.3}\n{\"code\": 8471.41}\n");

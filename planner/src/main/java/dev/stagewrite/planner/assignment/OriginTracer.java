@@ -510,7 +510,12 @@ final class OriginTracer {
     if (node.isCall(EQUALITY_FUNCTIONS)
         || node.isConstruct("COMPARE_IN")
         || node.isConstruct("COMPARE_NOT_IN")) {
-      equatedOrigins.add(compareValues(operands));
+      boolean dependsOnDigits =
+          node.operands().stream().filter(OriginTracer::mayHaveDigits).count() > 1;
+      equatedOrigins.add(
+          compareValues(operands).stream()
+              .filter(origin -> dependsOnDigits || origin.kind() != Origin.Kind.FORMATTED)
+              .collect(Collectors.toSet()));
     } else if (node.isCall("count")) {
       operands.forEach(textOperandOrigins::addAll);
     } else if (node.isConstruct("OPERATOR_IS_NULL") || node.isConstruct("OPERATOR_IS_NOT_NULL")) {
@@ -522,6 +527,12 @@ final class OriginTracer {
       }
     }
     return describeComputed(node);
+  }
+
+  /** A constant without digits equals no spelling of a number. */
+  private static boolean mayHaveDigits(BoundExpression node) {
+    BoundExpression value = isTextCast(node) ? node.getOperand(0) : node;
+    return !value.isConstant() || value.getConstantText().chars().anyMatch(Character::isDigit);
   }
 
   private static boolean isTextCast(BoundExpression node) {
