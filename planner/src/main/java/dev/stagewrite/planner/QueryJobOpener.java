@@ -38,7 +38,10 @@ public final class QueryJobOpener {
     Result result = openPinnedJob(environment, request, shouldRestart, planner);
     Job job = result.opened().job();
     if (job != null && request.inspection() == null) {
-      DefinitionChecker.checkUnpinnedJob(job, request, planner);
+      DefinitionChecker.checkUnpinnedJob(
+          job,
+          head -> new QueryPlanner(job.getTable().getEnvironment()).listDefinitions(request, head),
+          planner);
     }
     return result;
   }

@@ -7,11 +7,10 @@ import dev.stagewrite.core.job.JobOpener;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
-import dev.stagewrite.planner.QueryPlanner;
-import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.PinnedDefinition;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Refuses a repeated submission whose views or macros differ from those of its job. */
 public final class DefinitionChecker {
@@ -30,10 +29,13 @@ public final class DefinitionChecker {
 
   /**
    * Refuses to resume a plan of release 0.4.0, which pinned no view or macro, unless {@code
-   * request} names none now, or {@code planner} expands them to the same query. Only the second
-   * case reads the present inputs.
+   * definitionLister} finds none now, or {@code planner} expands them to the same query. Only the
+   * second case reads the present inputs.
    */
-  public static void checkUnpinnedJob(Job job, QueryRequest request, JobOpener.Planner planner) {
+  public static void checkUnpinnedJob(
+      Job job,
+      Function<Optional<TableHead>, List<PinnedDefinition>> definitionLister,
+      JobOpener.Planner planner) {
     if (!job.hasUnpinnedPlan() || job.getTable().getEnvironment().warehouse() == null) {
       return;
     }
@@ -41,8 +43,7 @@ public final class DefinitionChecker {
     List<PinnedDefinition> definitions;
     JobDefinition current;
     try {
-      definitions =
-          new QueryPlanner(job.getTable().getEnvironment()).listDefinitions(request, head);
+      definitions = definitionLister.apply(head);
       if (definitions.isEmpty()) {
         return;
       }
