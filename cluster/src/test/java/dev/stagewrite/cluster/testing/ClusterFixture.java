@@ -18,7 +18,9 @@ import dev.stagewrite.cluster.http.WorkerServer;
 import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.worker.Worker;
 import dev.stagewrite.cluster.worker.WorkerSettings;
+import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Sleeper;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.catalog.Catalogs;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
@@ -70,6 +72,8 @@ public final class ClusterFixture implements AutoCloseable {
   private Environment environment = Environment.of(new LocalObjectStore());
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final List<URI> endpoints = new ArrayList<>();
+  private final AtomicInteger runningWriteCount = new AtomicInteger();
+  private volatile boolean isClosed;
   private final Map<Worker, WorkerServer> workerServers = new HashMap<>();
   private final Map<Coordinator, CoordinatorServer> coordinatorServers = new HashMap<>();
   private CallableProcess.Limits planningLimits;
@@ -330,17 +334,31 @@ public final class ClusterFixture implements AutoCloseable {
               protected <T> T intercept(
                   Operation operation, Location location, Function<ObjectStore, T> request) {
                 hook.beforeRequest(operation, location);
-                return request.apply(environment.store());
+                if (operation != Operation.PUT) {
+                  return request.apply(environment.store());
+                }
+                runningWriteCount.incrementAndGet();
+                try {
+                  if (isClosed) {
+                    throw StagewriteException.of(ErrorCode.FAILURE, "The cluster is closed");
+                  }
+                  return request.apply(environment.store());
+                } finally {
+                  runningWriteCount.decrementAndGet();
+                }
               }
             })
         .withCatalogs(environment.catalogs())
         .withWarehouse(getWarehouse());
   }
 
+  /** Threads of a closed node can outlive it, and must not write to a deleted directory. */
   @Override
   public void close() throws Exception {
     while (!resources.isEmpty()) {
       resources.pop().close();
     }
+    isClosed = true;
+    waitUntil(() -> runningWriteCount.get() == 0);
   }
 }
