@@ -49,6 +49,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [backup-cannot-restore-elsewhere](backup-cannot-restore-elsewhere.md) | Another tool's backup could not be restored at a new location |
 | [base-identified-by-number](base-identified-by-number.md) | A job took another snapshot or table for its base |
 | [batch-kills-workers](batch-kills-workers.md) | A batch that killed its worker was redelivered without limit |
+| [blocked-consumer-is-duplicated](blocked-consumer-is-duplicated.md) | A consumer that waited for lost input was duplicated at every tick |
 | [bucket-root-warehouse-hides-tables](bucket-root-warehouse-hides-tables.md) | An upgrade hid the tables of the warehouse `s3://bucket/` |
 | [bucket-root-with-slash](bucket-root-with-slash.md) | A bucket with a trailing slash was another location than the bucket |
 | [byte-stream-split](byte-stream-split.md) | A fixed-length column in BYTE_STREAM_SPLIT failed a batch |
@@ -68,6 +69,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [cleanup-of-republished-job](cleanup-of-republished-job.md) | A job's cleanup deleted live files if its id had been published twice |
 | [client-fixes-caused-regressions](client-fixes-caused-regressions.md) | Fixes of dbt, Airflow and Spark caused regressions |
 | [client-repeats-requests-to-busy-store](client-repeats-requests-to-busy-store.md) | The client repeated its requests to a store that was only busy |
+| [closed-test-cluster-writes](closed-test-cluster-writes.md) | A closed test cluster wrote while its directory was deleted |
 | [cluster-directory-copy](cluster-directory-copy.md) | A copied cluster directory ran on the original's data |
 | [cluster-trailing-slash](cluster-trailing-slash.md) | A cluster read the object `events` for the input `events/` |
 | [columns-of-several-types](columns-of-several-types.md) | A guard rewrote COLUMNS for one of its types |

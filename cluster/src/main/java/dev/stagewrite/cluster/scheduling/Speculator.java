@@ -121,6 +121,7 @@ final class Speculator {
         (index, attempts) -> {
           int attemptCount = attempts.size() + getReplacedWorkerNames(job, index).size();
           if (job.isMissing(index)
+              && !job.recovery.isBlocked(index)
               && !job.crashes.delaysDuplicate(index, nowNanos)
               && job.getStage(index).countUnassigned()
                   <= TAIL_BATCHES_PER_SLOT * dispatcher.getSlotCount()

@@ -101,6 +101,32 @@ class LossRecoveryTest extends SchedulerFixture {
   }
 
   @Test
+  void duplicatesNoConsumerThatWaitsForLostData() {
+    JobSchedule job = addJob(3);
+    List<Integer> lostIndexes = finishStage();
+    disconnectWorker();
+    IntStream.range(0, 6).forEach(unused -> new FakeWorker(8));
+    openStage(job, 1, 100, 1);
+    List<Assignment> hungAttempts =
+        workers.stream().flatMap(worker -> worker.held.stream()).toList();
+
+    int duplicateCount = 0;
+    for (int seconds = 0; seconds < 200; seconds++) {
+      advanceClock(1000);
+      for (FakeWorker worker : workers) {
+        for (Assignment attempt : List.copyOf(worker.held)) {
+          if (attempt.batchIndex() == 100 && !hungAttempts.contains(attempt)) {
+            reportLoss(worker, attempt, lostIndexes, true);
+            duplicateCount++;
+          }
+        }
+      }
+    }
+
+    assertThat(duplicateCount).isEqualTo(1);
+  }
+
+  @Test
   void recomputesOnlyTheProducersOfUnfinishedMergeBatches() {
     JobSchedule job = addJob(6);
     List<Integer> lostIndexes = finishStage();
