@@ -226,3 +226,22 @@ def test_task_fails_once_for_a_version_with_a_defect(start_server, is_killed):
 
     assert len(server.requests) == 7
     assert server.requests[-1][0].endswith("abort" if is_killed else "progress")
+
+
+@pytest.mark.parametrize(
+    ("is_plan_outdated", "expected_count"), [(True, 2), (False, 1)]
+)
+def test_stages_again_only_if_the_plan_is_outdated(
+    start_server, is_plan_outdated, expected_count
+):
+    _, job = create_progress("STAGED")
+    staged = (200, {"isFinished": True, "isLast": True, "job": job})
+    failure = {"code": "INVALID_INPUT", "message": "Table 'add --restart' is invalid"}
+    refusal = (400, failure | {"isPlanOutdated": is_plan_outdated})
+    server = start_server(staged, refusal, staged, refusal)
+    staged_jobs = []
+
+    with pytest.raises(stagewrite.InvalidInputError, match="is invalid"):
+        Client(server.url, "token").run_sql("TRUNCATE t", on_staged=staged_jobs.append)
+
+    assert len(staged_jobs) == expected_count

@@ -234,4 +234,4 @@ def _decode_error(endpoint: str, response: urllib3.BaseHTTPResponse) -> Stagewri
         )
     if response.status == HTTPStatus.UNAUTHORIZED:
         return AuthenticationError(failure.message)
-    return create_error(failure.code, failure.message)
+    return create_error(failure.code, failure.message, failure.is_plan_outdated)

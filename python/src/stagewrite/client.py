@@ -13,7 +13,7 @@ from stagewrite._progress import ProgressReporter
 from stagewrite._transport import Transport
 from stagewrite.errors import (
     CorruptDataError,
-    InvalidInputError,
+    OutdatedPlanError,
     StagewriteError,
     create_error,
 )
@@ -203,9 +203,8 @@ class Client:
                 raise
         try:
             return self._await_statement(commit, on_progress)
-        except InvalidInputError as error:
-            # The second submission refuses a view or an input that changed after planning.
-            if not can_restart or state.job is None or "--restart" not in str(error):
+        except OutdatedPlanError:
+            if not can_restart:
                 raise
         return self._stage_and_commit(
             {**submission, "shouldRestart": True},
@@ -375,7 +374,8 @@ def _create_submission(
 def check_success(progress: JobProgress) -> JobProgress:
     """Return `progress`, or raise its failure or the defect of its version."""
     if progress.failure is not None:
-        raise create_error(progress.failure.code, progress.failure.message)
+        failure = progress.failure
+        raise create_error(failure.code, failure.message, failure.is_plan_outdated)
     result = progress.result
     if progress.phase == "COMMITTED" and result and result.defect is not None:
         raise CorruptDataError(

@@ -46,6 +46,10 @@ class AuthenticationError(InvalidInputError):
     """The coordinator refused the token."""
 
 
+class OutdatedPlanError(InvalidInputError):
+    """A view, a macro or an input has changed since the open job was planned."""
+
+
 class ObjectChangedError(StagewriteError):
     """An input file was replaced or deleted while the job ran."""
 
@@ -114,6 +118,10 @@ _ERROR_TYPES = {
 }
 
 
-def create_error(code: str, message: str) -> StagewriteError:
+def create_error(
+    code: str, message: str, is_plan_outdated: bool = False
+) -> StagewriteError:
     """Return the exception for `code`. An unknown code gives the base class."""
+    if is_plan_outdated:
+        return OutdatedPlanError(message)
     return _ERROR_TYPES.get(code, StagewriteError)(message)

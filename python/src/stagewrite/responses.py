@@ -28,6 +28,7 @@ class Failure(_Response):
 
     code: str
     message: str
+    is_plan_outdated: bool = False
 
 
 class JobKey(_Response):

@@ -5,12 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stagewrite.cluster.api.Failure;
 import java.util.function.Supplier;
 import org.apache.arrow.flight.CallStatus;
+import org.apache.arrow.flight.ErrorFlightMetadata;
 import org.apache.arrow.flight.FlightRuntimeException;
 
 /** Converts failures to the statuses that clients see. */
 final class FlightErrors {
   /** The message is a trailer, and clients refuse over 8 KiB of those after percent-encoding. */
   private static final int MESSAGE_LIMIT_BYTES = 2000;
+
+  /** Tells Stagewrite's JDBC driver that it may stage the statement again. */
+  private static final String OUTDATED_PLAN_TRAILER = "stagewrite-plan-outdated";
 
   private FlightErrors() {}
 
@@ -35,6 +39,11 @@ final class FlightErrors {
           case OUTCOME_UNKNOWN -> CallStatus.UNKNOWN;
           default -> CallStatus.INTERNAL;
         };
+    if (failure.isPlanOutdated()) {
+      ErrorFlightMetadata trailers = new ErrorFlightMetadata();
+      trailers.insert(OUTDATED_PLAN_TRAILER, "true");
+      status = status.withMetadata(trailers);
+    }
     byte[] message = failure.message().getBytes(UTF_8);
     return status
         .withDescription(

@@ -11,6 +11,7 @@ import dev.stagewrite.cluster.process.CallableProcess;
 import dev.stagewrite.cluster.process.SupervisedProcess;
 import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.Json;
+import dev.stagewrite.core.OutdatedPlanException;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.engine.Column;
@@ -144,9 +145,7 @@ record StatementExecutor(
       try {
         return commitUpdate(call, script, isCancelled);
       } catch (StagewriteException e) {
-        if (!canRestart
-            || e.getCode() != ErrorCode.INVALID_INPUT
-            || !String.valueOf(e.getMessage()).contains("add --restart")) {
+        if (!canRestart || !OutdatedPlanException.isOutdatedPlan(e)) {
           throw e;
         }
       }
@@ -172,11 +171,16 @@ record StatementExecutor(
     }
   }
 
-  /** Completes a staged write, and returns the rows that it added, changed or deleted. */
+  /**
+   * Completes a staged write, and returns the rows that it added, changed or deleted. It plans no
+   * job, because {@code job abort} can decide only a stored one.
+   */
   long commitUpdate(ClientCall call, SqlRequest script, BooleanSupplier isCancelled) {
     JobProgress job;
     try {
-      job = runScript(call, SqlSubmission.of(script).withAbortOnFailure(), isCancelled).job();
+      job =
+          runScript(call, SqlSubmission.of(script).withAbortOnFailure().toResumeOnly(), isCancelled)
+              .job();
     } catch (StagewriteException e) {
       throw DEFINITE_CODES.contains(e.getCode())
           ? describeUnpublishedJob(script, e)

@@ -3,6 +3,7 @@ package dev.stagewrite.flight;
 import static dev.stagewrite.cluster.testing.ClusterFixture.waitUntil;
 import static dev.stagewrite.flight.FlightFixture.parsePort;
 import static dev.stagewrite.flight.FlightFixture.runUpdate;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +17,12 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.Base64;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import org.apache.arrow.flight.CallHeaders;
+import org.apache.arrow.flight.FlightCallHeaders;
+import org.apache.arrow.flight.HeaderCallOption;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -141,6 +146,37 @@ class LostClientTest {
             .isEqualTo(1);
       }
     }
+  }
+
+  /** A job that the commit call planned could be published after {@code job abort} found none. */
+  @Test
+  void commitCallPlansNoJobAfterItsTableWasDropped(@TempDir Path directory) throws Exception {
+    try (FlightFixture fixture = new FlightFixture(directory)) {
+      String url = fixture.startServer(fixture.getCluster().startCoordinator(), 0);
+      fixture.getCluster().startWorker(1);
+      try (Connection other = DriverManager.getConnection(url);
+          BufferAllocator allocator = new RootAllocator();
+          FlightSqlClient client = FlightFixture.createFlightClient(allocator, url)) {
+        runUpdate(other, "CREATE TABLE shop.ids AS SELECT 1 AS id");
+        String sql = "INSERT INTO shop.ids VALUES (2)";
+        sendEnvelope(client, "stage", sql);
+        runUpdate(other, "DROP TABLE shop.ids");
+        runUpdate(other, "CREATE TABLE shop.ids AS SELECT 3 AS id");
+
+        assertThatThrownBy(() -> sendEnvelope(client, "commit", sql))
+            .hasMessageContaining("was deleted");
+        assertThat(FlightFixture.queryRows(other, "FROM shop.ids")).containsExactly("3");
+      }
+    }
+  }
+
+  private static void sendEnvelope(FlightSqlClient client, String step, String sql) {
+    CallHeaders headers = new FlightCallHeaders();
+    headers.insert("stagewrite-jdbc", "1");
+    client.executeUpdate(
+        String.join("\n", "script", step, Base64.getEncoder().encodeToString(sql.getBytes(UTF_8))),
+        FlightFixture.TOKEN_OPTION,
+        new HeaderCallOption(headers));
   }
 
   /** Returns once the write's job runs, which waits for a worker. */

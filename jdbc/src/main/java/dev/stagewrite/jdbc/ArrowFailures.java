@@ -11,6 +11,8 @@ final class ArrowFailures {
   /** A coordinator says this of a write that it knows not to have committed. */
   private static final String UNPUBLISHED_PHRASE = "' published nothing: ";
 
+  private static final String OUTDATED_PLAN_TRAILER = "stagewrite-plan-outdated";
+
   private static final String UNKNOWN_OUTCOME_STATE = "08007";
 
   private ArrowFailures() {}
@@ -37,8 +39,8 @@ final class ArrowFailures {
 
   /** Returns whether a commit was refused because a view, a macro or an input has changed. */
   static boolean isOutdatedPlan(SQLException failure) {
-    return isInvalidArgument(failure)
-        && String.valueOf(failure.getMessage()).contains("add --restart");
+    return failure.getCause() instanceof FlightRuntimeException cause
+        && cause.status().metadata().containsKey(OUTDATED_PLAN_TRAILER);
   }
 
   /** Converts the failure of a call that only stages the write of {@code scriptId}. */

@@ -1,6 +1,10 @@
 package dev.stagewrite.cluster.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.OutdatedPlanException;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.exchange.ExchangeLostException;
 import dev.stagewrite.exchange.IndexGroupId;
@@ -15,12 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loss present if a batch could not read exchange data
  * @param missingIndex present if a batch could not read that group of an exchange index
+ * @param isPlanOutdated whether it is an {@link OutdatedPlanException}
  */
 public record Failure(
     ErrorCode code,
     String message,
     @Nullable ExchangeLoss loss,
-    @Nullable IndexGroupId missingIndex) {
+    @Nullable IndexGroupId missingIndex,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean isPlanOutdated) {
   private static final int MAXIMUM_MESSAGE_LENGTH = 65_536;
 
   /**
@@ -52,12 +59,12 @@ public record Failure(
 
   /** Creates a failure without a missing index. */
   public Failure(ErrorCode code, String message, @Nullable ExchangeLoss loss) {
-    this(code, message, loss, null);
+    this(code, message, loss, null, false);
   }
 
   /** Creates a failure without a loss. */
   public Failure(ErrorCode code, String message) {
-    this(code, message, null, null);
+    this(code, message, null);
   }
 
   /** Describes a failure of any type. */
@@ -72,12 +79,15 @@ public record Failure(
         failure instanceof ExchangeLostException lost
             ? new ExchangeLoss(lost.getBatchIndexes(), lost.isRecoverable())
             : null,
-        failure instanceof MissingIndexException missing ? missing.getGroupId() : null);
+        failure instanceof MissingIndexException missing ? missing.getGroupId() : null,
+        OutdatedPlanException.isOutdatedPlan(failure));
   }
 
   /** Returns an exception with this code and message. */
   public StagewriteException toException() {
-    return new StagewriteException(code, message, null);
+    return isPlanOutdated
+        ? new OutdatedPlanException(message)
+        : new StagewriteException(code, message, null);
   }
 
   /** Returns the message without line breaks, for a log. */

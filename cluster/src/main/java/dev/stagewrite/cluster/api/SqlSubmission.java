@@ -85,6 +85,20 @@ public record SqlSubmission(
         submissionId);
   }
 
+  /** Returns a copy that commits a staged job, and plans no new one. */
+  public SqlSubmission toResumeOnly() {
+    return new SqlSubmission(
+        script,
+        statementNumber,
+        shouldRestart,
+        priority,
+        incremental,
+        shouldAbortOnFailure,
+        shouldOnlyStage,
+        true,
+        submissionId);
+  }
+
   /** Returns a copy with another {@code submissionId}. */
   public SqlSubmission withSubmissionId(@Nullable String value) {
     return new SqlSubmission(

@@ -50,7 +50,8 @@ class IndexRepairsTest extends SchedulerFixture {
   }
 
   private void reportMissingIndex(FakeWorker worker) {
-    Failure failure = new Failure(ErrorCode.FRAGMENTS_MISSING, "It is missing", null, GROUP_ID);
+    Failure failure =
+        new Failure(ErrorCode.FRAGMENTS_MISSING, "It is missing", null, GROUP_ID, false);
     worker.sendEvents(
         List.of(),
         List.of(new WorkerMessage.Report(worker.held.remove(0).id(), null, failure, false)));

@@ -3,6 +3,7 @@ package dev.stagewrite.planner.source;
 import static java.util.Objects.requireNonNull;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.OutdatedPlanException;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.Job;
@@ -84,12 +85,13 @@ public final class InputChanges {
                           name, pinned.listLocations(locationsByName.get(name)), pinned));
               Optional<Location> file = change.modifiedFile().or(change::deletedFile);
               if (file.isPresent()) {
-                throw StagewriteException.ofInvalidInput(
-                    "Job '%s' was planned on %s of input '%s', which has since been %s. Nothing was published. To plan the job again on the current inputs, add --restart",
-                    job.getId(),
-                    file.get(),
-                    name,
-                    change.modifiedFile().isPresent() ? "replaced" : "deleted");
+                throw new OutdatedPlanException(
+                    "Job '%s' was planned on %s of input '%s', which has since been %s. Nothing was published. To plan the job again on the current inputs, add --restart"
+                        .formatted(
+                            job.getId(),
+                            file.get(),
+                            name,
+                            change.modifiedFile().isPresent() ? "replaced" : "deleted"));
               }
               change
                   .additions()

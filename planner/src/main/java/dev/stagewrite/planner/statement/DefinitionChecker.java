@@ -1,5 +1,6 @@
 package dev.stagewrite.planner.statement;
 
+import dev.stagewrite.core.OutdatedPlanException;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.core.job.JobDefinition;
@@ -21,9 +22,9 @@ public final class DefinitionChecker {
     findChange(job.getTable(), PinnedDefinition.listForJob(job))
         .ifPresent(
             label -> {
-              throw StagewriteException.ofInvalidInput(
-                  "%s was replaced or dropped after job '%s' was planned. Nothing was published. To plan the job again, add --restart",
-                  label, job.getId());
+              throw new OutdatedPlanException(
+                  "%s was replaced or dropped after job '%s' was planned. Nothing was published. To plan the job again, add --restart"
+                      .formatted(label, job.getId()));
             });
   }
 
@@ -56,9 +57,9 @@ public final class DefinitionChecker {
           e);
     }
     if (!current.producer().path("sql").equals(job.getPlan().producer().path("sql"))) {
-      throw StagewriteException.ofInvalidInput(
-          "One of %s may have been replaced after an earlier release planned job '%s'. Nothing was published. To plan the job again, add --restart",
-          definitions.stream().map(PinnedDefinition::label).toList(), job.getId());
+      throw new OutdatedPlanException(
+          "One of %s may have been replaced after an earlier release planned job '%s'. Nothing was published. To plan the job again, add --restart"
+              .formatted(definitions.stream().map(PinnedDefinition::label).toList(), job.getId()));
     }
   }
 
