@@ -16,6 +16,6 @@ recomputation refuses a write.
 
 Spark clears every cache that contains a cleared one, so the inputs of a pinned cache are not cleared either, even reproducible ones.
 
-**Limit.** Collected rows, a checkpoint, and a finished broadcast of data that the query does not otherwise read as a cached DataFrame are input.
+**Limit.** Collected rows, [a checkpoint](bugs/spark-checkpoint-and-its-source.md) whose source the query does not read, and a finished broadcast of data that the query does not otherwise read as a cached DataFrame are input.
 
 **Test.** `CacheRecomputationTest`.

@@ -294,10 +294,37 @@ final class CacheRecomputationTest {
   }
 
   @Test
-  void knownIssueCheckpointAndItsSourceAreOneComputation() {
+  void refusesTwoComputationsOfACacheAndItsCheckpoint() {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    Dataset<Row> query = base.where("flag").localCheckpoint().union(base.where("NOT flag"));
+    removePartition(baseId);
+
+    assertRefused(query);
+
+    base.unpersist().cache();
+    assertPublished(base.where("flag").localCheckpoint().union(base.where("NOT flag")));
+  }
+
+  @Test
+  void refusesAPersistedRddThatALaterCheckpointMayHold() {
+    Dataset<Row> earlier = spark.range(2000).toDF().localCheckpoint();
+    Dataset<Row> base = toDataFrame(createFlaggedRows());
+    Dataset<Row> query = base.where("flag").localCheckpoint().union(base.where("NOT flag"));
+
+    assertThatThrownBy(() -> assertPublished(query))
+        .hasMessageContainingAll("later checkpoint", "localCheckpoint()");
+
+    assertPublished(base.join(earlier, "id"));
+    Dataset<Row> stable = base.localCheckpoint();
+    assertPublished(stable.where("flag").localCheckpoint().union(stable.where("NOT flag")));
+  }
+
+  @Test
+  void knownIssueBroadcastAndItsSourceAreOneComputation() {
     Dataset<Row> base = toDataFrame(createFlaggedRows());
     int baseId = getLastPersistedId();
-    Dataset<Row> flagged = base.where("flag").localCheckpoint();
+    Dataset<Row> flagged = broadcastIntoRdd(base.where("flag"));
     removePartition(baseId);
 
     createWriter(flagged.union(base.where("NOT flag")), "overwrite").save(table.toString());

@@ -57,10 +57,10 @@ final class CacheGuard {
     this.query = query;
     Set<RDD<?>> lineage = PlanNodes.listInputRdds(query);
     // A DataFrame's RDD can hold the rows of any earlier cache, in a shuffle, broadcast or
-    // subquery.
-    int lastSqlRddId =
+    // subquery. So can a checkpoint, which has no lineage.
+    int lastHolderId =
         lineage.stream()
-            .filter(SQLExecutionRDD.class::isInstance)
+            .filter(rdd -> rdd instanceof SQLExecutionRDD || rdd.isCheckpointed())
             .mapToInt(RDD::id)
             .max()
             .orElse(-1);
@@ -70,7 +70,7 @@ final class CacheGuard {
         continue;
       }
       RDD<?> buffers = cache.cachedColumnBuffers();
-      boolean mayBeBehindRdd = buffers.id() < lastSqlRddId;
+      boolean mayBeBehindRdd = buffers.id() < lastHolderId;
       long rowCount = countRows(cache);
       // An earlier recomputation matters only if another input may derive from the lost rows.
       Computation computation =
@@ -84,7 +84,7 @@ final class CacheGuard {
       if (pinned != null && !(pinned.isIntact(cache) && computation.isIntact(cache))) {
         throw StagewriteException.of(
             ErrorCode.FAILURE,
-            "Spark computed a partition of the cached DataFrame with columns %s more than once, and a table or an RDD may hold the rows of an earlier computation. This write published nothing. Call unpersist() on the DataFrame, cache it again and fill it with count(), then repeat every RDD and write that used it. After localCheckpoint(), Spark fails instead of recomputing",
+            "Spark computed a partition of the cached DataFrame with columns %s more than once, and a table, an RDD or a checkpoint may hold the rows of an earlier computation. This write published nothing. Call unpersist() on the DataFrame, cache it again and fill it with count(), then repeat every RDD and write that used it. After localCheckpoint(), Spark fails instead of recomputing",
             List.of(cache.cachedPlan().schema().fieldNames()));
       }
       filledCaches.add(new FilledCache(cache, buffers, computation));

@@ -45,16 +45,24 @@ final class RddGraph {
   private final Set<CachedRDDBuilder> visitedCaches =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private RddGraph() {}
+  /** A checkpoint has no lineage, so it counts as a reader of every RDD with a lower id. */
+  private final int lastCheckpointId;
+
+  private RddGraph(int lastCheckpointId) {
+    this.lastCheckpointId = lastCheckpointId;
+  }
 
   /**
    * Checks the analyzed plan {@code query}, and fills its lazy checkpoints with several readers.
    */
   static void checkReaderCounts(SparkSession session, LogicalPlan query) {
-    if (PlanNodes.listInputRdds(query).stream().noneMatch(RddGraph::isRecomputedAfterLoss)) {
+    Set<RDD<?>> lineage = PlanNodes.listInputRdds(query);
+    if (lineage.stream().noneMatch(RddGraph::isRecomputedAfterLoss)) {
       return;
     }
-    RddGraph graph = new RddGraph();
+    RddGraph graph =
+        new RddGraph(
+            lineage.stream().filter(RDD::isCheckpointed).mapToInt(RDD::id).max().orElse(-1));
     graph.addScans(QueryWriter.planQuery(session, query).executedPlan(), 1);
     // CacheGuard counts the computations of a cached DataFrame.
     graph.checkLineage(CachedDataFrames.mapBuffersToCaches(session).keySet());
@@ -111,7 +119,8 @@ final class RddGraph {
     while (!readerCountByRdd.isEmpty()) {
       Map.Entry<RDD<?>, Integer> entry = readerCountByRdd.pollFirstEntry();
       RDD<?> rdd = entry.getKey();
-      if (entry.getValue() > 1 && isRecomputedAfterLoss(rdd) && !cacheBuffers.contains(rdd)) {
+      boolean mayHaveSeveralReaders = entry.getValue() > 1 || rdd.id() < lastCheckpointId;
+      if (mayHaveSeveralReaders && isRecomputedAfterLoss(rdd) && !cacheBuffers.contains(rdd)) {
         if (rdd.checkpointData().isEmpty()) {
           throw createRefusal(rdd);
         }
@@ -134,7 +143,7 @@ final class RddGraph {
 
   private static StagewriteException createRefusal(RDD<?> rdd) {
     return StagewriteException.ofInvalidInput(
-        "The query reads the persisted RDD %d (%s) more than once, and Spark may compute a lost partition again with other rows. Nothing was published. Convert the RDD to a DataFrame once, call localCheckpoint() on that, and build the query from the result",
+        "The query reads the persisted RDD %d (%s) more than once, or beside a later checkpoint that may hold its rows, and Spark may compute a lost partition again with other rows. Nothing was published. Convert the RDD to a DataFrame once, call localCheckpoint() on that, and build the query from the result",
         rdd.id(), rdd.getCreationSite());
   }
 }
