@@ -15,3 +15,6 @@
   An interrupt did not cancel a write's call, a timed-out query blocked its connection, and some harmless calls were refused.
 - **Cost:** Each execution of a prepared query is described again, with its values. Programs need one more jar and another URL.
 - **Tests:** `JdbcValueTest`. `batchesWriteEachRowOnce` replaces `JdbcTest.neverWritesThePreviousBatchAgainForAnEmptyOne` and `RepeatedWriteGuardTest`.
+
+**Open.** A `long` is refused where a function takes only an `INTEGER`, as in `round(x, ?)`. Narrowing it to the described type would make `quantity * ?` overflow again
+(`JdbcValueTest.longParameterIsABigintAndNamesAVersion`). Narrowing it after a refusal would change the types that a statement's other parameters give to a new table. Neither was built.
