@@ -12,6 +12,4 @@ The tester's scenario then took 9 and 6 s. With two such workers among four, the
 
 **Test.** `WorkerClientTest.workerThatDeliversOnlySmallResponsesStaysLost` read from the worker again before the fix.
 
-**Still open.** In the run of 114 s, the only batch of a stage hung in that worker's upload. Without a finished batch, the straggler threshold is 90 s, because
-[a shorter one](../scheduling.md) would run every long single-batch query twice. A threshold for the upload alone would avoid that, but must not multiply uploads to a slow store; it was not tried.
-`known-issues/first_batch_hangs_unduplicated.py` shows it.
+In the run of 114 s, the only batch of a stage [hung in that worker's upload](first-batch-hangs-in-upload.md).

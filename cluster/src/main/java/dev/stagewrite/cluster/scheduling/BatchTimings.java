@@ -29,6 +29,8 @@ final class BatchTimings {
   /** Gives a larger batch as much time for each byte as one of 180 MB has in that threshold. */
   private static final double INITIAL_NANOS_PER_BYTE = 500;
 
+  private static final double INITIAL_UPLOAD_THRESHOLD_NANOS = 10e9;
+
   private final RollingQuartiles costBytes = new RollingQuartiles(FIXED_COST_BYTES);
   private final RollingQuartiles computeNanosPerByte = new RollingQuartiles(1);
 
@@ -116,6 +118,20 @@ final class BatchTimings {
             + latencyNanosPerByte.getMedian()
             + Math.max(0, attempt.worker.getSlowdown() - 1) * computeNanosPerByte.getMedian();
     return nanosPerByte * getCostBytes(attempt) + STRAGGLER_MARGIN_NANOS;
+  }
+
+  /**
+   * Returns whether {@code attempt} has uploaded for too long, while the stage has no staged batch
+   * to compare it with. A duplicate repeats the fetch and the computation, so the upload gets at
+   * least as much time as those took.
+   */
+  boolean isInitialUploadOverdue(Delivery attempt, long nowNanos) {
+    return attemptNanosPerByte.isEmpty()
+        && (double) attempt.getUploadNanos(nowNanos)
+            > Math.max(
+                    INITIAL_UPLOAD_THRESHOLD_NANOS,
+                    (double) (attempt.computedAtNanos - attempt.startedAtNanos))
+                + INITIAL_NANOS_PER_BYTE * (double) attempt.outputSizeBytes;
   }
 
   /**

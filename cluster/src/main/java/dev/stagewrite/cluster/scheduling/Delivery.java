@@ -101,6 +101,13 @@ final class Delivery {
                         && other.computedAtNanos - startedAtNanos <= 0);
   }
 
+  /** Returns how long it has been uploading, without injected waits; not positive before that. */
+  long getUploadNanos(long nowNanos) {
+    return computed == null || assignment.kind() == Assignment.Kind.ZOMBIE
+        ? 0
+        : nowNanos - computedAtNanos - TimeUnit.MILLISECONDS.toNanos(assignment.delayMillis());
+  }
+
   /** Records that the worker has reported it in a slot, with {@code sizeBytes} of output. */
   void updateOutputSize(long sizeBytes, long nowNanos) {
     if (!hasReportedSlot || sizeBytes != outputSizeBytes) {

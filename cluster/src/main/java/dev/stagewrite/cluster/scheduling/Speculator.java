@@ -34,6 +34,9 @@ final class Speculator {
 
   private static final int MINIMUM_STALLED_UPLOAD_LIMIT = 2;
 
+  /** An upload of this duration on a second worker indicates a slow store. */
+  private static final long SLOW_UPLOAD_NANOS = 5_000_000_000L;
+
   private static final int CONCURRENT_ATTEMPT_LIMIT = 3;
   private static final int SCANNED_BATCHES_PER_TICK = 512;
   private static final int REPORTED_STRAGGLER_LIMIT = 20;
@@ -126,6 +129,7 @@ final class Speculator {
               && job.getStage(index).countUnassigned()
                   <= TAIL_BATCHES_PER_SLOT * dispatcher.getSlotCount()
               && (areAllOnSlowWorkers(attempts, nowNanos)
+                  || (attemptCount == 1 && isOnlyStalledUploader(attempts.get(0), nowNanos))
                   || attempts.stream()
                       .allMatch(
                           attempt ->
@@ -146,6 +150,18 @@ final class Speculator {
     }
     stragglers.sort(startOrder);
     return stragglers;
+  }
+
+  /**
+   * Returns whether the initial upload of {@code attempt} is overdue, and no other worker has a
+   * slow upload of any job (journal/bugs/first-batch-hangs-in-upload.md).
+   */
+  private boolean isOnlyStalledUploader(Delivery attempt, long nowNanos) {
+    return attempt.getStage().timings.isInitialUploadOverdue(attempt, nowNanos)
+        && dispatcher.workers.stream()
+            .filter(worker -> !worker.equals(attempt.worker) && !worker.isUnresponsive)
+            .flatMap(worker -> worker.deliveries.values().stream())
+            .noneMatch(other -> other.getUploadNanos(nowNanos) > SLOW_UPLOAD_NANOS);
   }
 
   /**
