@@ -14,6 +14,7 @@
 
 Each is one run of 70 s, or 40 s in the last row, on a machine whose load average was over 100.
 
-**Tests.** `RequestPacerTest.oldestCallIsNextEvenIfAnotherWaiterIsInterrupted`, `TransferWindowTest.freeSlotGoesToCallThatWasRefusedBefore`, `ClientFairnessTest`.
+**Tests.** `RequestPacerTest.oldestCallIsNextEvenIfAnotherWaiterIsInterrupted`, `TransferWindowTest.freeSlotGoesToCallThatWasRefusedBefore`, `ClientFairnessTest`. Each fails when its part of the fix is undone.
 
 **What remains.** The small writes of different clients have no order, because a node refuses them without a queue. Nor have transfers that wait at different nodes for one link.
+`OverloadTest.knownIssueNewSmallWriteOvertakesRefusedOne` shows the first.

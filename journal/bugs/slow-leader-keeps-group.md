@@ -31,3 +31,5 @@ Four rows of [the overload table](../store-overload.md#the-overload-table), whos
 **What remains.** If the leader and one follower are both slow, the leader stays. The third member cannot tell that from its own slow link.
 An independent tester (a model) stopped and continued one node for 150 s. It took its group back once or twice, for up to 8 s each: only its own measurement of the other members keeps it from asking.
 A burst still delays a lease: with 3,200 threads in `store-overload`, the longest renewal took 4.9, 6.1 and 11.5 s before, and 5.2, 6.3 and 8.5 s after. The renewal shares its event loops and the accept queue with the transfers.
+
+`SlowNodeTest` shows the first two on the policy classes in simulated time, and `TransferBurstTest` shows the renewal's order on one event loop.

@@ -5,6 +5,7 @@ import static dev.stagewrite.store.replication.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stagewrite.store.backend.Codec;
+import dev.stagewrite.store.disk.DurableFiles;
 import dev.stagewrite.store.disk.StorageSettings;
 import dev.stagewrite.store.peer.PeerOperation;
 import dev.stagewrite.store.raft.RaftMember;
@@ -53,34 +54,42 @@ class FullReplicaTest {
     cluster.close();
   }
 
-  private RaftMember getMember(int node) {
-    return cluster.getGroupField(node, 0, "replica.member", RaftMember.class);
+  private RaftMember getMember(int node, int groupIndex) {
+    return cluster.getGroupField(node, groupIndex, "replica.member", RaftMember.class);
+  }
+
+  private void failSnapshotOnFullDisk() {
+    cluster.getDataDirectory(2).releaseSpace(-ALLOCATED_BYTES);
+    failSnapshot(0);
   }
 
   /** Ratis cannot write this chunk, because its file has no name. */
-  private void failSnapshotOnFullDisk() {
-    cluster.getDataDirectory(2).releaseSpace(-ALLOCATED_BYTES);
+  private void failSnapshot(int groupIndex) {
     InstallSnapshotRequestProto.Builder request =
-        InstallSnapshotRequestProto.newBuilder().setLeaderTerm(getMember(2).requireFenced() + 1);
+        InstallSnapshotRequestProto.newBuilder()
+            .setLeaderTerm(getMember(2, groupIndex).requireFenced() + 1);
     request
         .getServerRequestBuilder()
         .setRequestorId(ByteString.copyFromUtf8("node0"))
         .setReplyId(ByteString.copyFromUtf8("node2"))
         .setRaftGroupId(
             ProtoUtils.toRaftGroupIdProtoBuilder(
-                cluster.getGroupField(2, 0, "replica.member.groupId", RaftGroupId.class)));
+                cluster.getGroupField(2, groupIndex, "replica.member.groupId", RaftGroupId.class)));
     request
         .getSnapshotChunkBuilder()
         .setRequestId("transfer")
         .setTermIndex(TermIndex.valueOf(request.getLeaderTerm(), 1000).toProto())
         .addFileChunks(FileChunkProto.getDefaultInstance());
     assertThat(
-            getMember(2)
+            getMember(2, groupIndex)
                 .receiveMessage(PeerOperation.INSTALL_SNAPSHOT, request.build().toByteArray()))
         .failsWithin(Duration.ofMinutes(2));
     waitUntil(
         "the replica closes",
-        () -> cluster.getHealth(2).problems().toString().contains("does not fit"));
+        () ->
+            cluster.getHealth(2).problems().stream()
+                .anyMatch(
+                    problem -> problem.matches("(?s)group " + groupIndex + ":.*does not fit.*")));
   }
 
   private void deleteValues() {
@@ -113,6 +122,31 @@ class FullReplicaTest {
     assertThat(TestCluster.findFiles(replicaDirectory, "log/.*/log_.*")).isNotEmpty();
   }
 
+  /** Expected to fail: each group compares its snapshot with all free bytes of the node. */
+  @Test
+  void knownIssueTwoReplicasAreDeletedForSpaceOfOneSnapshot()
+      throws IOException, ReflectiveOperationException {
+    FixedFileStore disk = FixedFileStore.install(cluster.getDataDirectory(2));
+    failSnapshotOnFullDisk();
+    failSnapshot(1);
+    for (int index = 0; index < 200; index++) {
+      cluster
+          .createKeys("new" + index + "/")
+          .subList(0, 2)
+          .forEach(key -> cluster.putValue(0, key, VALUE));
+    }
+    List<Path> replicas =
+        List.of(replicaDirectory, cluster.getDirectory(2).resolve("groups/1/replica"));
+    // Each group has at least 12 MB of values.
+    disk.setCapacity(
+        22_000_000
+            + DurableFiles.measureTree(cluster.getDirectory(2))
+            - DurableFiles.measureTree(replicas.get(0))
+            - DurableFiles.measureTree(replicas.get(1)));
+
+    waitUntil("both replicas are deleted", () -> replicas.stream().allMatch(Files::notExists));
+  }
+
   @Test
   void snapshotFitsOnlyAfterDeletes() {
     assertThat(prepareSnapshot()).isFalse();
@@ -125,7 +159,7 @@ class FullReplicaTest {
   private boolean prepareSnapshot() {
     try {
       return Codec.decodeBytes(
-          getMember(0).prepareSnapshot(Codec.encodeBytes(300_000L)), Boolean.class);
+          getMember(0, 0).prepareSnapshot(Codec.encodeBytes(300_000L)), Boolean.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,7 +1,9 @@
 package dev.stagewrite.store.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.store.backend.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,23 +35,27 @@ class ReplacementTest {
     assertThat(cluster.getHealth(node).ready()).isFalse();
   }
 
+  /** Node 1 restarts empty, and all nodes stop when it has copied entries but not caught up. */
+  private void interruptCopy(TestCluster cluster) throws IOException {
+    cluster.waitUntilBalanced();
+    cluster.stopNodes(1);
+    Path replica = cluster.getDirectory(1).resolve("groups/0/replica");
+    Path savedLog = Files.move(replica.resolve("log"), root.resolve("log"));
+    Files.deleteIfExists(replica.resolve("applied-index"));
+    cluster.stopNodes(2);
+    cluster.startNodes(1);
+    waitForProblem(cluster, 1, "group 0: the replica is recovering");
+    cluster.stopNodes(0, 1);
+    TestCluster.copyTree(savedLog, replica.resolve("log"));
+  }
+
   @Test
   void damagedReplicaIsKeptWhileAnotherIsEmptied() throws IOException {
     try (TestCluster cluster = new TestCluster(root, 3)) {
       cluster.startAll();
       String key = cluster.createKeys("key").get(0);
       cluster.putValue(0, key, new byte[] {1});
-      cluster.waitUntilBalanced();
-      cluster.stopNodes(1);
-      // Node 1 restarts empty, and is stopped when it has copied entries but not yet caught up.
-      Path replica = cluster.getDirectory(1).resolve("groups/0/replica");
-      Path savedLog = Files.move(replica.resolve("log"), root.resolve("log"));
-      Files.deleteIfExists(replica.resolve("applied-index"));
-      cluster.stopNodes(2);
-      cluster.startNodes(1);
-      waitForProblem(cluster, 1, "group 0: the replica is recovering");
-      cluster.stopNodes(0, 1);
-      TestCluster.copyTree(savedLog, replica.resolve("log"));
+      interruptCopy(cluster);
 
       Path segment = findSegment(cluster, 0);
       flipBit(segment);
@@ -65,6 +71,24 @@ class ReplacementTest {
       for (int node : List.of(0, 1, 2)) {
         assertThat(TestCluster.findFiles(cluster.getDirectory(node), ".*/emptied")).isEmpty();
       }
+    }
+  }
+
+  /** Expected to fail: node 2 has every entry, but no member can prove that. */
+  @Test
+  void knownIssueDamageDuringCopyStopsGroup() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 3)) {
+      cluster.startAll();
+      String key = cluster.createKeys("key").get(0);
+      cluster.putValue(0, key, new byte[] {1});
+      interruptCopy(cluster);
+      flipBit(findSegment(cluster, 0));
+      cluster.startNodes(0, 1, 2);
+      waitForProblem(cluster, 0, "the other members are not known to hold its entries");
+
+      assertThatThrownBy(() -> cluster.getValue(2, key))
+          .isInstanceOfSatisfying(
+              StoreException.class, failure -> assertThat(failure.getStatus()).isEqualTo(503));
     }
   }
 }

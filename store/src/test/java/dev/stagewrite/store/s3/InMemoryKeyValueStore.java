@@ -32,6 +32,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
       Collections.synchronizedNavigableMap(new TreeMap<>(Keys.ORDER));
   volatile CachePolicy lastCachePolicy = CachePolicy.KEEP;
   final AtomicInteger openWriterCount = new AtomicInteger();
+  final AtomicInteger lookupCount = new AtomicInteger();
   volatile boolean isReady = true;
   volatile BiFunction<WriteStream<Buffer>, Buffer, Future<Void>> valueSender = WriteStream::end;
 
@@ -69,6 +70,7 @@ final class InMemoryKeyValueStore implements KeyValueStore {
 
   @Override
   public Future<Optional<Entry>> getEntry(String key) {
+    lookupCount.incrementAndGet();
     return runLater(() -> Optional.ofNullable(entries.get(key)));
   }
 

@@ -117,6 +117,40 @@ class OverloadTest extends ServerFixture {
     assertThat(getText("lease")).isEqualTo("second");
   }
 
+  /** Expected to fail: a node refuses small writes without a queue, whatever their age. */
+  @Test
+  void knownIssueNewSmallWriteOvertakesRefusedOne() throws IOException {
+    setPermitCount("smallRequests", 0);
+    try (Socket refused = startSmallWrite("old", 30_000)) {
+      assertThat(readStatusLine(refused)).contains("503");
+    }
+    getPermits("smallRequests").release();
+
+    try (Socket later = startSmallWrite("new", 0)) {
+      assertThat(readStatusLine(later)).contains("100");
+      try (Socket repeated = startSmallWrite("old", 31_000)) {
+        String statusLine = readStatusLine(repeated);
+        assertThatThrownBy(() -> assertThat(statusLine).contains("100"))
+            .hasMessageContaining("503");
+      }
+    }
+    // The abandoned write returns its permit.
+    getPermits("smallRequests").acquireUninterruptibly();
+  }
+
+  private Socket startSmallWrite(String clientId, long waitedMillis) throws IOException {
+    return sendHead(
+        SdkHttpRequest.builder()
+            .method(SdkHttpMethod.PUT)
+            .putHeader("Content-Length", "4")
+            .putHeader("Expect", "100-continue")
+            .putHeader("x-stagewrite-paced", "1")
+            .putHeader("x-stagewrite-client", clientId)
+            .putHeader("x-stagewrite-waited-ms", Long.toString(waitedMillis)),
+        clientId,
+        "text");
+  }
+
   /** Waits for the permits of earlier requests, which outlive their responses. */
   private void setPermitCount(String limiterName, int count) {
     getPermits(limiterName)

@@ -51,7 +51,7 @@ abstract class ServerFixture {
           "token");
   static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  final Vertx vertx = EventLoops.createVertx(8);
+  final Vertx vertx = EventLoops.createVertx(getEventLoopCount());
   final InMemoryKeyValueStore backend = new InMemoryKeyValueStore();
   final S3Server server = createServer(VARIABLES, true);
   final URI endpoint = URI.create("http://127.0.0.1:" + server.getPort());
@@ -60,6 +60,10 @@ abstract class ServerFixture {
           .overrideConfiguration(
               configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()))
           .build();
+
+  int getEventLoopCount() {
+    return 8;
+  }
 
   int startServer(Map<String, String> variables) {
     return startServer(variables, true);
