@@ -10,3 +10,6 @@
 Failing the upgrade, or setting a partition, would keep new settings from the broken pod. A node that fails during a rolling update is not covered.
 
 **Test.** `test_upgrade_restarts_store_pods_only_if_all_are_ready`, against a real API server.
+
+**Still open.** `helm rollback` applies a stored manifest with `RollingUpdate`, and renders no template; `test_known_issue_rollback_waits_for_unready_store_pods` shows it.
+A `pre-rollback` hook could refuse it, but needs a pod with access to the API server, and would also refuse the rollback of the settings that broke the pod. It was not built.

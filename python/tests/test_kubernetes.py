@@ -73,14 +73,18 @@ def test_upgrade_keeps_generated_secrets(server):
     assert worker["spec"]["terminationGracePeriodSeconds"] == 115
 
 
+def set_ready_store_count(server, namespace, ready_count):
+    status = json.dumps({"status": {"replicas": 3, "readyReplicas": ready_count}})
+    server.run_program(
+        "kubectl",
+        *["patch", "-n", namespace, "statefulset/lake-store", "--type=merge"],
+        *["--subresource=status", f"--patch={status}"],
+    )
+
+
 def test_upgrade_restarts_store_pods_only_if_all_are_ready(server):
     def upgrade_store(ready_count):
-        status = json.dumps({"status": {"replicas": 3, "readyReplicas": ready_count}})
-        server.run_program(
-            "kubectl",
-            *["patch", "-n", "degraded", "statefulset/lake-store", "--type=merge"],
-            *["--subresource=status", f"--patch={status}"],
-        )
+        set_ready_store_count(server, "degraded", ready_count)
         install_chart(server, "degraded", "store.enabled=true,image.tag=next")
         store = server.get_object("degraded", "statefulset/lake-store")
         return store["spec"]["updateStrategy"]["type"]
@@ -89,6 +93,19 @@ def test_upgrade_restarts_store_pods_only_if_all_are_ready(server):
 
     assert upgrade_store(2) == "OnDelete"
     assert upgrade_store(3) == "RollingUpdate"
+
+
+def test_known_issue_rollback_waits_for_unready_store_pods(server):
+    install_chart(server, "rollback", "store.enabled=true")
+    set_ready_store_count(server, "rollback", 2)
+    install_chart(server, "rollback", "store.enabled=true,image.tag=next")
+
+    server.run_program("helm", "rollback", "lake", "--namespace=rollback")
+
+    store = server.get_object("rollback", "statefulset/lake-store")
+    strategy = store["spec"]["updateStrategy"]["type"]
+    with pytest.raises(AssertionError):
+        assert strategy == "OnDelete"
 
 
 def test_known_issue_rendered_chart_waits_for_unready_store_pods(server):
