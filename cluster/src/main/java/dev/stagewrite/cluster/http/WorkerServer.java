@@ -15,6 +15,7 @@ import io.vertx.core.http.WebSocketConnectOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -57,9 +58,18 @@ public final class WorkerServer implements AutoCloseable {
             1,
             () -> {
               Worker.Status status = worker.getStatus();
+              List<String> problems = worker.findEngineProblem().stream().toList();
               return new NodeServer.Health(
-                  status.coordinatorCount() > 0 && !status.isDraining(),
-                  Map.of("role", "worker", "worker", status, "connectionErrors", connectionErrors));
+                  status.coordinatorCount() > 0 && !status.isDraining() && problems.isEmpty(),
+                  Map.of(
+                      "role",
+                      "worker",
+                      "worker",
+                      status,
+                      "connectionErrors",
+                      connectionErrors,
+                      "problems",
+                      problems));
             });
     WebSocketClientOptions options =
         new WebSocketClientOptions()

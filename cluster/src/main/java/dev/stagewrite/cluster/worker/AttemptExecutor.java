@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.worker;
 import dev.stagewrite.cluster.messages.CoordinatorMessage;
 import dev.stagewrite.cluster.messages.WorkerMessage;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,11 @@ interface AttemptExecutor extends AutoCloseable {
   void applyMessage(CoordinatorMessage message);
 
   Usage getUsage();
+
+  /** Returns why attempts are expected to fail, whatever their job. */
+  default Optional<String> findProblem() {
+    return Optional.empty();
+  }
 
   /** Ends all attempts, and deletes their local files. */
   @Override

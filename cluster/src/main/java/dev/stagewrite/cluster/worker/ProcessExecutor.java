@@ -81,6 +81,7 @@ final class ProcessExecutor implements AttemptExecutor {
 
   private final Map<JobKey, Long> suspicionEndTicks = new HashMap<>();
   private final Deque<Replacement> replacements = new ArrayDeque<>();
+  private final EngineRestartPolicy restartPolicy = new EngineRestartPolicy();
   private @Nullable Set<String> lostInstanceIds;
   private @Nullable List<WorkerAddress> adopters;
   private long currentTick;
@@ -109,6 +110,7 @@ final class ProcessExecutor implements AttemptExecutor {
   private final class Child {
     private final Optional<JobKey> suspect;
     private final ChildProcess process;
+    private final long startTick = currentTick;
     private long lastEventTick = currentTick;
     private List<Long> filteringIds = List.of();
     private int loadedJobCount;
@@ -291,6 +293,9 @@ final class ProcessExecutor implements AttemptExecutor {
       dispatchAttempts();
     } else if (event.report() != null) {
       attempts.remove(event.report().assignmentId());
+      if (event.report().fragment() != null) {
+        restartPolicy.recordSuccess();
+      }
       dispatchAttempts();
     }
   }
@@ -304,6 +309,9 @@ final class ProcessExecutor implements AttemptExecutor {
     List<Attempt> interrupted = child.listAttempts();
     if (!child.isKilled) {
       LOGGER.warn("An engine process with attemptCount={} ended with {}", interrupted.size(), exit);
+      if (interrupted.isEmpty() && child.suspect.isEmpty()) {
+        restartPolicy.recordFailure(exit, currentTick);
+      }
       List<Attempt> computing = interrupted.stream().filter(attempt -> attempt.holdsSlot).toList();
       for (Attempt attempt : computing.isEmpty() ? interrupted : computing) {
         addSuspicion(attempt);
@@ -358,7 +366,26 @@ final class ProcessExecutor implements AttemptExecutor {
       }
     }
     enforceMemoryLimit();
-    children.computeIfAbsent(Optional.empty(), Child::new);
+    superviseSharedChild();
+  }
+
+  private void superviseSharedChild() {
+    Child shared = children.get(Optional.<JobKey>empty());
+    if (shared != null) {
+      restartPolicy.recordAge(currentTick - shared.startTick);
+    } else if (restartPolicy.allowsStart(currentTick)) {
+      try {
+        children.put(Optional.empty(), new Child(Optional.empty()));
+      } catch (StagewriteException e) {
+        LOGGER.warn("Cannot start an engine process: {}", e.getMessage());
+        restartPolicy.recordFailure(String.valueOf(e.getMessage()), currentTick);
+      }
+    }
+  }
+
+  @Override
+  public synchronized Optional<String> findProblem() {
+    return restartPolicy.findProblem();
   }
 
   /**

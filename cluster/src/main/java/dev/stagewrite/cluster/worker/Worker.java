@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -183,6 +184,11 @@ public final class Worker
   /** Keeps {@code target} current. Call it before the first connection. */
   public synchronized void forwardRetentions(StageRetentions target) {
     retentions = target;
+  }
+
+  /** Returns why this worker's engine cannot run attempts. */
+  public Optional<String> findEngineProblem() {
+    return executor.findProblem();
   }
 
   /** Returns the current state. */

@@ -13,6 +13,7 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.planner.QueryPlanner;
 import dev.stagewrite.planner.request.QueryRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -88,6 +89,47 @@ class ProcessExecutorTest {
           runFirstBatch(cluster, executor, 2, cluster.createRequest("second", 1));
       assertThat(second.failure()).isNull();
       assertThat(second.fragment()).isNotNull();
+    }
+  }
+
+  @Test
+  void processThatKeepsExitingIsReported(@TempDir Path directory) {
+    try (ProcessExecutor executor =
+        new ProcessExecutor(
+            new WorkerSettings("worker", 1, directory, 100_000_000),
+            Long.MAX_VALUE,
+            null,
+            Map.of("_JAVA_OPTIONS", "-XX:+UnknownOption"),
+            event -> {},
+            Duration.ofMillis(20))) {
+      ClusterFixture.waitUntil(() -> executor.findProblem().isPresent());
+      assertThat(executor.findProblem()).get().asString().contains("exitCode=1");
+    }
+  }
+
+  @Test
+  void unusableDirectoryIsReportedUntilABatchIsStaged(@TempDir Path directory) throws Exception {
+    Path scratchRoot = Files.createFile(directory.resolve("scratch-root"));
+    try (ClusterFixture cluster = new ClusterFixture(directory);
+        ProcessExecutor executor =
+            new ProcessExecutor(
+                new WorkerSettings("worker", 1, scratchRoot, 100_000_000),
+                Long.MAX_VALUE,
+                null,
+                Map.of(),
+                event -> Optional.ofNullable(event.report()).ifPresent(reports::add),
+                Duration.ofDays(1))) {
+      runTicks(executor, 3);
+      assertThat(executor.findProblem()).get().asString().contains("scratch-root");
+
+      Files.delete(scratchRoot);
+      Files.createDirectory(scratchRoot);
+      runTicks(executor, 100);
+      assertThat(scratchRoot).isEmptyDirectory();
+
+      assertThat(runFirstBatch(cluster, executor, 1, cluster.createRequest("table", 1)).fragment())
+          .isNotNull();
+      assertThat(executor.findProblem()).isEmpty();
     }
   }
 
