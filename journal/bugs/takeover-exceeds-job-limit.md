@@ -12,4 +12,4 @@
 
 **At the limit.** One loaded machine ran two coordinators, two workers of two slots and three store nodes, once, before this change. 200 concurrent appends to one table committed in 98 s,
 300 submissions for 300 tables in 13 s, and 300 appends to one new table in 73 s. None failed, no coordinator took over, and the two shared tables had each job's rows once.
-The commits of one table race and back off for up to 8 s; the coordinator does not queue them.
+The commits of one table raced and backed off for up to 8 s. The coordinator now [queues them](commits-of-one-table-race.md).

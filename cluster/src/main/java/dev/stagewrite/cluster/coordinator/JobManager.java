@@ -111,6 +111,7 @@ final class JobManager implements JobService {
             counters,
             tasks.createExecutor("stagewrite-encoder", ENCODER_THREAD_COUNT),
             tasks.createExecutor("stagewrite-collector", COLLECTOR_THREAD_COUNT),
+            new CommitQueue(tasks),
             new JobCleaner(environment, tasks, counters, () -> isStopped),
             new JobHistory(
                 environment, tasks, counters, () -> saveRegistry.getAsBoolean() && !isStopped),

@@ -209,38 +209,62 @@ final class JobSupervisor implements StageTracker.Owner {
             new CheckJobs(
                 context, job.getEntry(), current.job.getPlan().rights(), () -> !isUsing(current)),
             () -> !isUsing(current));
-    if (job.getEntry().limits().requiresClient()) {
-      AtomicBoolean isRetry = new AtomicBoolean();
-      current.committer.setPrecondition(() -> checkClient(isRetry.getAndSet(true)));
-    }
-    Runnable commit =
-        () -> {
-          if (abortIfOverLimit(current) || stopIfRightsRevoked(current)) {
-            return;
-          }
-          if (job.getEntry().shouldCommit()) {
-            long commitStartNanos = context.tasks().getNanos();
-            context
-                .backend()
-                .commitJob(
-                    current.job,
-                    current.committer,
-                    result -> announceResult(current, result, commitStartNanos));
-          } else {
-            current.committer.checkVersion();
-            current.saveStatistics();
-            if (!followStoredState(current)) {
-              job.endJob(job.getProgress().withPhase(JobProgress.Phase.STAGED, null));
-            }
-          }
-        };
     // The caller may be one of the planner or loader threads, which a check's own job needs.
-    context.runAsync(() -> current.runStep(commit));
+    if (job.getEntry().shouldCommit()) {
+      long stagedNanos = context.tasks().getNanos();
+      context
+          .commits()
+          .submitCommit(key.table(), wasQueued -> commitJob(current, stagedNanos, wasQueued));
+    } else {
+      context.runAsync(() -> runFinalStep(current, () -> checkStagedJob(current)));
+    }
   }
 
-  /** A retry accepts a recent poll, because any concurrent commit during a wait would win again. */
-  private void checkClient(boolean isRetry) {
-    boolean hasRecentPoll = isRetry && job.getPollAge().compareTo(MAXIMUM_POLL_AGE) <= 0;
+  private void runFinalStep(StageTracker current, Runnable step) {
+    current.runStep(
+        () -> {
+          if (!abortIfOverLimit(current) && !stopIfRightsRevoked(current)) {
+            step.run();
+          }
+        });
+  }
+
+  private void checkStagedJob(StageTracker current) {
+    current.committer.checkVersion();
+    current.saveStatistics();
+    if (!followStoredState(current)) {
+      job.endJob(job.getProgress().withPhase(JobProgress.Phase.STAGED, null));
+    }
+  }
+
+  private void commitJob(StageTracker current, long stagedNanos, boolean wasQueued) {
+    if (wasQueued) {
+      current.committer.discardPreparedBase();
+    }
+    if (job.getEntry().limits().requiresClient()) {
+      AtomicBoolean isContended = new AtomicBoolean(wasQueued);
+      current.committer.setPrecondition(
+          () -> checkClient(stagedNanos, isContended.getAndSet(true)));
+    }
+    runFinalStep(
+        current,
+        () -> {
+          long commitStartNanos = context.tasks().getNanos();
+          context
+              .backend()
+              .commitJob(
+                  current.job,
+                  current.committer,
+                  result -> announceResult(current, result, commitStartNanos));
+        });
+  }
+
+  /**
+   * A queued or retried commit accepts a recent poll from after {@code stagedNanos}, because a wait
+   * would delay the whole queue, or let a concurrent commit win again.
+   */
+  private void checkClient(long stagedNanos, boolean isContended) {
+    boolean hasRecentPoll = isContended && job.hasRecentPoll(stagedNanos, MAXIMUM_POLL_AGE);
     if (!hasRecentPoll && !job.awaitClientPoll(CLIENT_TIMEOUT)) {
       throw StagewriteException.of(
           ErrorCode.FAILURE,

@@ -38,7 +38,7 @@ final class ManagedJob {
   private final AtomicInteger zombieWriteCount = new AtomicInteger();
 
   private volatile CountDownLatch clientPoll = new CountDownLatch(0);
-  private volatile long lastPollNanos;
+  private volatile long lastPollNanos = Long.MIN_VALUE;
   private volatile LifecycleState state;
   private volatile JobEntry entry;
 
@@ -254,9 +254,12 @@ final class ManagedJob {
     clientPoll.countDown();
   }
 
-  /** Returns the time since the last poll. Call it only after a poll has been awaited. */
-  Duration getPollAge() {
-    return Duration.ofNanos(context.tasks().getNanos() - lastPollNanos);
+  /**
+   * Returns whether the last poll came after {@code startNanos}, at most {@code maximumAge} ago.
+   */
+  boolean hasRecentPoll(long startNanos, Duration maximumAge) {
+    long pollNanos = lastPollNanos;
+    return pollNanos > startNanos && context.tasks().getNanos() - pollNanos <= maximumAge.toNanos();
   }
 
   /** Returns whether a client of a submission starts a poll within {@code timeout}. */

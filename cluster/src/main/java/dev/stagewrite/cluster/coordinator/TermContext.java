@@ -38,6 +38,7 @@ record TermContext(
     EventCounters counters,
     Executor encoders,
     Executor collectors,
+    CommitQueue commits,
     JobCleaner cleaner,
     JobHistory history,
     BooleanSupplier saveRegistry,

@@ -149,6 +149,11 @@ public final class Committer {
     }
   }
 
+  /** Makes the commit start from fresh reads, for a caller who knows of a later commit. */
+  public void discardPreparedBase() {
+    preparedBase.set(null);
+  }
+
   /** Reads all that is staged: range records first, then the other records by key. */
   public void recoverProgress() {
     recovery.recoverProgress();
