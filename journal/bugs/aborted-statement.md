@@ -1,10 +1,13 @@
-# An aborted statement blocks its script
+# An aborted statement blocked its script
 
-- **Status:** Open. A fix was undone, because it [published aborted jobs](resent-restart-undoes-abort.md).
 - **Found by:** the project.
-- **Symptom:** After `job abort`, or `gc` after seven days, the script exits 7 for ever. A new id repeats its earlier writes. The error therefore names the statement from which to continue.
-- **Cause:** A statement has one job id, and ABORTED is final.
-- **Tried:** With `--restart`, the statement ran under the first of `ID-N`, `ID-N.attempt-2`, ... whose job was not ABORTED.
+- **Symptom:** After `job abort`, or `gc` after seven days, the script exited 7 for ever. A new id repeated its earlier writes.
+- **Cause:** A statement had one job id, and ABORTED is final.
+- **Fix:** The statement runs as `ID-N.attempt2` if its submission has `ID-N` in `replacedJobIds` and that job is ABORTED. A client with `--restart` fills that list once, before its first
+  statement, from the operation `aborted-jobs`, which changes nothing. Every job in the list was thus aborted before the run did anything, and no resend can name a later abort.
+  A successor exists only after its predecessor's abort, so at most one job of a statement commits. A digest stands for an id that is too long for the suffix.
+- **Failed first:** `shouldRestart` alone replaced any aborted job. A resent poll then [published a job whose abort was confirmed](resent-restart-undoes-abort.md), and the suffix made long ids invalid.
 - **Rejected:** Reopening the aborted job, because cleanup and the coordinators rely on a final state. An attempt number in the script's record, which can be lost, and which a script without a warehouse lacks.
-- **What a fix needs:** The user must name the aborted job, which is a new option in every client.
-- **Test:** `known-issues/aborted_statement_blocks_script.py`.
+  Taking the id from the error of `sql`, which a run that began before the abort gets too.
+- **Cost:** A few more reads of states for each write of a script with several statements, and one more request for a restart. A script of one statement reads nothing more.
+- **Tests:** `AbortedStatementTest`, which has both counterexamples, and `RepeatedSubmissionTest.restartOverHttpReplacesAnAbortedStatement`.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.stagewrite.planner.request.IncrementalMode;
 import dev.stagewrite.query.statement.SqlRequest;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param shouldAbortOnFailure whether a failed job is aborted, for a client that never resumes one
  * @param shouldOnlyStage whether a write stops before it changes anything that readers see
  * @param isResumeOnly whether a write only commits the job that an earlier submission has staged
+ * @param replacedJobIds the aborted jobs whose statements run as new jobs
  * @param submissionId a random text that only the polls of one run share. It is a query parameter,
  *     because a coordinator of release 0.4.0 refuses an unknown property
  */
@@ -35,6 +37,8 @@ public record SqlSubmission(
         boolean shouldOnlyStage,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         boolean isResumeOnly,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> replacedJobIds,
     @JsonIgnore @Nullable String submissionId) {
 
   /** Refuses a submission without a script. */
@@ -49,7 +53,17 @@ public record SqlSubmission(
       boolean shouldRestart,
       int priority,
       @Nullable IncrementalMode incremental) {
-    this(script, statementNumber, shouldRestart, priority, incremental, false, false, false, null);
+    this(
+        script,
+        statementNumber,
+        shouldRestart,
+        priority,
+        incremental,
+        false,
+        false,
+        false,
+        List.of(),
+        null);
   }
 
   /** Returns the submission of the script's first statement, with default settings. */
@@ -68,6 +82,7 @@ public record SqlSubmission(
         true,
         shouldOnlyStage,
         isResumeOnly,
+        replacedJobIds,
         submissionId);
   }
 
@@ -82,6 +97,7 @@ public record SqlSubmission(
         shouldAbortOnFailure,
         true,
         isResumeOnly,
+        replacedJobIds,
         submissionId);
   }
 
@@ -110,7 +126,22 @@ public record SqlSubmission(
         shouldAbortOnFailure,
         shouldOnlyStage,
         isResumeOnly,
+        replacedJobIds,
         value);
+  }
+
+  SqlSubmission withReplacedJobIds(List<String> value) {
+    return new SqlSubmission(
+        script,
+        statementNumber,
+        shouldRestart,
+        priority,
+        incremental,
+        shouldAbortOnFailure,
+        shouldOnlyStage,
+        isResumeOnly,
+        value,
+        submissionId);
   }
 
   SqlSubmission withStatementNumber(int value) {
@@ -123,6 +154,7 @@ public record SqlSubmission(
         shouldAbortOnFailure,
         shouldOnlyStage,
         isResumeOnly,
+        replacedJobIds,
         submissionId);
   }
 }

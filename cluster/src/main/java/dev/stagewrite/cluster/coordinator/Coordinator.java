@@ -28,6 +28,7 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.planner.QueryExplanation;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.statement.SqlRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -180,6 +181,11 @@ public final class Coordinator
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callManager(current -> current.explainQuery(request));
+  }
+
+  @Override
+  public List<String> listAbortedJobIds(SqlRequest script) {
+    return openSession(null).listAbortedJobIds(script);
   }
 
   @Override

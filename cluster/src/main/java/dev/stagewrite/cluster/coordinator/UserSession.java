@@ -15,6 +15,8 @@ import dev.stagewrite.core.storage.UserRights;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.planner.QueryExplanation;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.statement.SqlRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,12 @@ public final class UserSession implements JobService, SqlService {
   public QueryExplanation explainQuery(QueryRequest request) {
     coordinator.checkActive();
     return jobs.explainQuery(request);
+  }
+
+  @Override
+  public List<String> listAbortedJobIds(SqlRequest script) {
+    coordinator.checkActive();
+    return statements.listAbortedJobIds(script);
   }
 
   @Override

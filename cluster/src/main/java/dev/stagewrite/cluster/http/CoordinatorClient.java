@@ -19,6 +19,7 @@ import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.TlsContexts;
 import dev.stagewrite.planner.QueryExplanation;
 import dev.stagewrite.planner.request.QueryRequest;
+import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -68,6 +69,8 @@ public final class CoordinatorClient implements JobService, SqlService {
   private volatile int activeIndex;
   private volatile boolean hasReachedCoordinator;
 
+  record JobList(List<String> jobIds) {}
+
   public CoordinatorClient(ClusterAccess access) {
     this.access = access;
     this.socketFactory =
@@ -96,6 +99,21 @@ public final class CoordinatorClient implements JobService, SqlService {
   @Override
   public QueryExplanation explainQuery(QueryRequest request) {
     return callActive("explain", request, QueryExplanation.class, EXPLAIN_TIMEOUT, null);
+  }
+
+  @Override
+  public List<String> listAbortedJobIds(SqlRequest script) {
+    try {
+      return callActive(
+              "aborted-jobs", SqlSubmission.of(script), JobList.class, EXPLAIN_TIMEOUT, null)
+          .jobIds();
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      // A coordinator of release 0.4.0 lacks the operation. The statement gets any other refusal.
+      return List.of();
+    }
   }
 
   @Override

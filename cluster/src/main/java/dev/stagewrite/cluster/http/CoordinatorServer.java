@@ -105,6 +105,14 @@ public final class CoordinatorServer implements AutoCloseable {
                     RequestDecoder.decodeSqlSubmission(body)
                         .withSubmissionId(context.queryParams().get("submissionId"))));
     addOperation(
+        "aborted-jobs",
+        RouteRight.EXECUTE,
+        CoordinatorClient.EXPLAIN_TIMEOUT,
+        (caller, body) ->
+            new CoordinatorClient.JobList(
+                openSession(caller)
+                    .listAbortedJobIds(RequestDecoder.decodeSqlSubmission(body).script())));
+    addOperation(
         "progress",
         RouteRight.OBSERVE,
         FORWARDED_POLL_TIMEOUT,

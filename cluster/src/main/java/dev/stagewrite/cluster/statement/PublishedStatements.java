@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,9 +30,43 @@ import java.util.stream.IntStream;
 /** What the tables know of a script's jobs. Its record alone never proves that rows are there. */
 record PublishedStatements(Environment environment, SqlRequest script) {
 
+  StatementJobs getJobs(Location table, int number) {
+    return new StatementJobs(openTable(table), script, number);
+  }
+
+  /** Returns the ids of the aborted jobs that keep the script from finishing. */
+  List<String> listAbortedJobIds() {
+    ScriptTargets targets = new ScriptTargets(environment, script);
+    return environment
+        .parallelism()
+        .map(
+            IntStream.rangeClosed(1, script.listStatements().size()).boxed().toList(),
+            number ->
+                targets.findWrittenTable(number).flatMap(table -> findAbortedId(table, number)))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<String> findAbortedId(Location table, int number) {
+    try {
+      return getJobs(table, number).findAbortedId();
+    } catch (StagewriteException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      // Nothing is replaced, and the statement reports the failure when it runs.
+      return Optional.empty();
+    }
+  }
+
   /** Returns the state of a statement's job, after completing a commit that it has begun. */
   Optional<JobState> findState(Location table, int number) {
-    JobStateMachine states = new JobStateMachine(openTable(table), script.formatJobId(number));
+    return findState(table, getJobs(table, number).findCurrentId());
+  }
+
+  Optional<JobState> findState(Location table, String jobId) {
+    JobStateMachine states = new JobStateMachine(openTable(table), jobId);
     return states
         .findState()
         .map(
@@ -48,10 +81,16 @@ record PublishedStatements(Environment environment, SqlRequest script) {
    */
   Optional<Integer> findLaterCommit(Location table, int number) {
     Map<String, Integer> numbersByJobId =
-        new ScriptTargets(environment, script)
-            .streamLaterWrites(table, number)
-            .boxed()
-            .collect(Collectors.toMap(script::formatJobId, Function.identity()));
+        environment
+            .parallelism()
+            .map(
+                new ScriptTargets(environment, script)
+                    .streamLaterWrites(table, number)
+                    .boxed()
+                    .toList(),
+                later -> Map.entry(getJobs(table, later).findCurrentId(), later))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     return JobStateMachine.findStates(openTable(table), numbersByJobId.keySet()).entrySet().stream()
         .filter(job -> job.getValue().result() != null || job.getValue().intent() != null)
         .map(job -> requireNonNull(numbersByJobId.get(job.getKey())))
@@ -59,8 +98,8 @@ record PublishedStatements(Environment environment, SqlRequest script) {
   }
 
   /** Refuses a named user other than the one who committed a statement's job with {@code state}. */
-  void checkUser(Location table, int number, JobState state) {
-    new StateReconciler(openTable(table), script.formatJobId(number)).checkUser(state);
+  void checkUser(Location table, String jobId, JobState state) {
+    new StateReconciler(openTable(table), jobId).checkUser(state);
   }
 
   /**
@@ -116,14 +155,12 @@ record PublishedStatements(Environment environment, SqlRequest script) {
   /** Stores the inventory of a statement's inputs outside its {@code table}. */
   void copyInventory(Location table, int number) {
     if (!script.inputs().isEmpty() && !table.isCatalogTable()) {
-      findState(table, number)
+      String jobId = getJobs(table, number).findCurrentId();
+      findState(table, jobId)
           .ifPresent(
               state ->
                   InputChanges.copyInventory(
-                      openTable(table),
-                      script.formatJobId(number),
-                      state,
-                      locateInventory(number)));
+                      openTable(table), jobId, state, locateInventory(number)));
     }
   }
 
@@ -183,10 +220,10 @@ record PublishedStatements(Environment environment, SqlRequest script) {
       Set<Location> writtenTables,
       boolean isScriptFinished,
       boolean shouldRestart) {
-    JobKey key = new JobKey(location, script.formatJobId(number));
+    JobKey key = new JobKey(location, getJobs(location, number).findCurrentId());
     Table table = openTable(location);
     // The state stays COMMITTING for a moment after the version is published.
-    findState(location, number);
+    findState(location, key.jobId());
     StateReconciler reconciler = new StateReconciler(table, key.jobId());
     StateReconciler.Reconciled found = reconciler.reconcileState();
     JobState state = found.observation().map(JobStateMachine.Observation::state).orElse(null);

@@ -73,7 +73,9 @@ record StatementRunner(
     try {
       return runWithRetries(
               submission,
-              submission.script().selectStatement(number, statements.get(number - 1)),
+              submission
+                  .script()
+                  .selectStatement(chooseJobId(submission), statements.get(number - 1)),
               progress)
           .withLast(number == statements.size());
     } catch (StagewriteException e) {
@@ -87,11 +89,24 @@ record StatementRunner(
                       statements.size(),
                       e.getMessage(),
                       e.getCode() == ErrorCode.JOB_ABORTED && !submission.shouldAbortOnFailure()
-                          ? ". To finish the script, run only the statements from %d on under another job id"
-                              .formatted(number)
+                          ? ". To run the statement as a new job, repeat the script with --restart"
                           : ""),
               e);
     }
+  }
+
+  /**
+   * Returns the id of the statement's job. It replaces only an aborted job that the submission
+   * names, because a poll that is resent after an abort equals the first request.
+   */
+  private String chooseJobId(SqlSubmission submission) {
+    SqlRequest script = submission.script();
+    int number = submission.statementNumber();
+    return new ScriptTargets(environment, script)
+        .findWrittenTable(number)
+        .map(table -> new PublishedStatements(environment, script).getJobs(table, number))
+        .map(attempts -> attempts.chooseId(submission.replacedJobIds()))
+        .orElse(script.formatJobId(number));
   }
 
   /** Starts again after a failure that another runner of the script may have caused. */
@@ -215,10 +230,10 @@ record StatementRunner(
     if (later.isEmpty()) {
       return plan;
     }
-    String jobId = submission.script().formatJobId(later.get());
+    String jobId = published.getJobs(table, later.get()).findCurrentId();
     if (published
-        .findState(table, later.get())
-        .filter(state -> hasOtherOptions(submission, later.get(), state))
+        .findState(table, jobId)
+        .filter(state -> hasOtherOptions(submission, later.get(), jobId, state))
         .isPresent()) {
       throw StagewriteException.ofInvalidInput(
           "Table %s is not dropped: its job '%s' has the id of statement %d, but other options. Use another job id",
@@ -230,11 +245,12 @@ record StatementRunner(
   }
 
   /** Returns whether {@code state} is known not to be the job of the statement {@code number}. */
-  private boolean hasOtherOptions(SqlSubmission submission, int number, JobState state) {
+  private boolean hasOtherOptions(
+      SqlSubmission submission, int number, String jobId, JobState state) {
     SqlRequest script = submission.script();
     return !state.optionsHash().equals(StateReconciler.UNKNOWN)
         && evaluator.planStatement(
-                script.selectStatement(number, script.listStatements().get(number - 1)))
+                script.selectStatement(jobId, script.listStatements().get(number - 1)))
             instanceof StatementPlan.RunJob job
         && job.alternatives().stream()
             .noneMatch(request -> hasOptionsOf(state, applyIncremental(submission, request)));
@@ -260,13 +276,13 @@ record StatementRunner(
     int number = submission.statementNumber();
     Location table = plan.request().table();
     PublishedStatements published = new PublishedStatements(environment, submission.script());
-    Optional<JobState> state = published.findState(table, number);
+    Optional<JobState> state = published.findState(table, plan.request().jobId());
     Optional<QueryRequest> resumed =
         plan.alternatives().stream()
             .map(request -> applyIncremental(submission, request))
             .filter(request -> state.filter(found -> hasOptionsOf(found, request)).isPresent())
             .findFirst();
-    state.ifPresent(found -> published.checkUser(table, number, found));
+    state.ifPresent(found -> published.checkUser(table, plan.request().jobId(), found));
     if (resumed.isPresent() && state.orElseThrow().result() != null) {
       progress.recordEnd(number, /* hasPublished= */ true);
       return describeEarlierRun(submission, progress);
@@ -296,10 +312,11 @@ record StatementRunner(
   private StatementResult runJobBeforeDrop(
       SqlSubmission submission, JobSubmission job, boolean isOpen, ScriptProgress progress) {
     int number = submission.statementNumber();
+    PublishedStatements published = new PublishedStatements(environment, submission.script());
     Optional<String> laterJob =
-        new PublishedStatements(environment, submission.script())
+        published
             .findLaterCommit(job.query().table(), number)
-            .map(submission.script()::formatJobId);
+            .map(later -> published.getJobs(job.query().table(), later).findCurrentId());
     // An open job may be committing, and its coordinator would then refuse to only stage it.
     boolean shouldStage = laterJob.isEmpty() && (!isOpen || submission.shouldRestart());
     if (shouldStage) {

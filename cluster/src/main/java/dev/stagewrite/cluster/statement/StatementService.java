@@ -13,7 +13,9 @@ import dev.stagewrite.core.ErrorCode;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.query.inspect.InspectionCluster;
+import dev.stagewrite.query.statement.SqlRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -72,6 +74,11 @@ public final class StatementService implements SqlService {
     this.jobs = jobs;
     this.evaluatorFactory = evaluatorFactory;
     this.distributesQueries = distributesQueries;
+  }
+
+  @Override
+  public List<String> listAbortedJobIds(SqlRequest script) {
+    return new PublishedStatements(environment, script).listAbortedJobIds();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.stagewrite.cluster.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stagewrite.cluster.api.JobKey;
 import dev.stagewrite.cluster.api.JobProgress;
 import dev.stagewrite.cluster.api.JobSubmission;
 import dev.stagewrite.cluster.api.SqlSubmission;
@@ -49,6 +50,25 @@ class RepeatedSubmissionTest extends SubmissionTestBase {
     } else {
       assertThat(secondClient.join().result()).isNotNull().isEqualTo(commit);
     }
+  }
+
+  @Test
+  void restartOverHttpReplacesAnAbortedStatement() {
+    startCoordinator();
+    cluster.startWorker(1);
+    runSql("CREATE TABLE codes AS SELECT 'x' AS code");
+    SqlRequest script =
+        SqlRequest.of(
+            "load", "SELECT 1; CREATE TABLE result AS SELECT code::INTEGER AS n FROM codes");
+    SqlSubmission restart = new SqlSubmission(script, 1, true, 0, null);
+    assertThatThrownBy(() -> cluster.createClient().runScript(restart, state -> {}))
+        .hasMessageContaining("Could not convert");
+    cluster.createClient().abortJob(new JobKey(cluster.getTable("result").getLocation(), "load-2"));
+    runSql("UPDATE codes SET code = '1'");
+
+    JobProgress job = cluster.createClient().runScript(restart, state -> {}).job();
+
+    assertThat(job.result().jobId()).isEqualTo("load-2.attempt2");
   }
 
   @Test

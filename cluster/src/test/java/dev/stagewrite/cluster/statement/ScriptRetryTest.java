@@ -209,7 +209,8 @@ class ScriptRetryTest extends StatementTestBase {
   /** Records the start of the first statement of {@code script}, which is a DROP. */
   private static WarehouseChange recordDrop(SqlRequest script) {
     try (PlanningEngineCache engines = new PlanningEngineCache()) {
-      SqlRequest statement = script.selectStatement(1, script.listStatements().get(0));
+      SqlRequest statement =
+          script.selectStatement(script.formatJobId(1), script.listStatements().get(0));
       WarehouseChange change =
           ((StatementPlan.ApplyChange)
                   StatementPlanner.planStatement(environment, engines, statement))

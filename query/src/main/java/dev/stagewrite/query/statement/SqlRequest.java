@@ -75,13 +75,13 @@ public record SqlRequest(
     return SqlLexer.splitScript(values.bindText(sql));
   }
 
-  /** Returns the request of the statement {@code text}, which has {@code number} in this script. */
-  public SqlRequest selectStatement(int number, String text) {
+  /** Returns the request of this script's statement {@code text}, whose job has the given id. */
+  public SqlRequest selectStatement(String statementJobId, String text) {
     return new SqlRequest(
-        formatJobId(number), text, inputs, csvOptions, jsonOptions, Map.of(), timeZone, rowLimit);
+        statementJobId, text, inputs, csvOptions, jsonOptions, Map.of(), timeZone, rowLimit);
   }
 
-  /** Returns the job id of the statement that has {@code number}. */
+  /** Returns the id of the first job of the statement that has {@code number}. */
   public String formatJobId(int number) {
     return jobId + "-" + number;
   }

@@ -112,7 +112,8 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
   }
 
   private StatementPlan planText(SqlRequest request, String sql) {
-    return StatementPlanner.planStatement(environment, engines, request.selectStatement(1, sql));
+    return StatementPlanner.planStatement(
+        environment, engines, request.selectStatement(request.formatJobId(1), sql));
   }
 
   /** A parameter whose context gives it no type is text. */

@@ -134,7 +134,8 @@ final class LifecycleLedger implements AutoCloseable {
               cluster
                   .getStatements()
                   .runScript(
-                      new SqlSubmission(script, 1, false, 0, null, false, false, true, null),
+                      new SqlSubmission(
+                          script, 1, false, 0, null, false, false, true, List.of(), null),
                       state -> {});
     }
     int previousDropCount = dropCount;
