@@ -54,7 +54,7 @@ class RestoredTableTest extends StatementTestBase {
     new VersionManager(getTable(path)).expireVersions(Duration.ZERO, 1, /* isDryRun= */ false);
     TableCopier.copyTable(getTable(path), getTable(path + "_backup"));
     Path puffin;
-    try (Stream<Path> files = Files.walk(getTable(path).getLocation().toPath())) {
+    try (Stream<Path> files = Files.walk(getTable(path).getLayout().getDataPrefix().toPath())) {
       puffin =
           files
               .filter(file -> file.toString().endsWith(DeletionVector.FILE_SUFFIX))
