@@ -1,13 +1,13 @@
-"""An append commits again if release 0.1.0 expired it, and its state was lost before 0.4.0.
+"""An append commits again if release 0.1.0 expired it, and no object holds its id.
 
-Control: the current release expires the version.
+Control: the metadata log still has the version.
 """
 
 import shutil
 
 from support.commands import build_append, run_checked, run_command
 from support.releases import build_release
-from support.scenario import directory
+from support.scenario import IS_CONTROL, directory
 from support.tables import query_table
 
 launcher = build_release("0.1.0")
@@ -20,8 +20,12 @@ for arguments in [
 ]:
     run_checked(*arguments, launcher=launcher)
 shutil.rmtree(table / "_states/night-1")
-# After an update by release 0.4.0, the metadata log is no longer read.
 run_checked("tag", "--table", table, "--name", "audit", launcher=build_release("0.4.0"))
+if not IS_CONTROL:
+    # As gc does once 100 more updates have removed these files from the log.
+    for path in (table / "metadata").glob("*.metadata.json"):
+        if b'"night-1"' in path.read_bytes():
+            path.unlink()
 run_command(*build_append(table, 1))
 rows = query_table(table, "FROM t")
 assert rows == [(1,)], f"the append committed twice: {rows}"

@@ -16,16 +16,16 @@ public final class TableUpgrader {
   private TableUpgrader() {}
 
   /**
-   * Runs before an update of {@code head}, and sends no request if a later release wrote that head.
-   * It creates the second copies of states that earlier releases omitted, and stores each ended
-   * state in the current format, so that their {@code repair} and {@code gc} refuse it. Idempotent.
+   * Runs before an update of {@code head}, and sends no request if this release wrote that head. It
+   * creates the second copies of states that earlier releases omitted, and stores each ended state
+   * in the current format, so that their {@code repair} and {@code gc} refuse it. Idempotent.
    */
   public static void prepareFirstUpdate(Table table, TableHead head) {
+    completeLostStates(table, head);
     if (!WriterVersion.admitsEarlierReleases(head)) {
       return;
     }
     StateReconciler.completeExpiredStates(table, head);
-    completeLostStates(table, head);
     table
         .getEnvironment()
         .parallelism()
@@ -36,11 +36,12 @@ public final class TableUpgrader {
 
   /**
    * Creates the second copy for each job that an earlier release expired, whose state is lost, and
-   * whose snapshot a file of the metadata log still has. Idempotent.
+   * whose snapshot a file of the metadata log still has. Release 0.4.0 omitted this, but copied the
+   * states that it expired itself, so its own files are not read. Idempotent.
    */
   static void completeLostStates(Table table, TableHead head) {
     if (head.isInCatalog()
-        || !WriterVersion.admitsEarlierReleases(head)
+        || head.pointerValue().endsWith(WriterVersion.POINTER_SUFFIX)
         || head.metadata().snapshots().size() == head.metadata().lastSequenceNumber()) {
       return;
     }
@@ -56,6 +57,7 @@ public final class TableUpgrader {
                 table
                     .getLayout()
                     .findPointerValue(table.locateFile(entry.file()))
+                    .filter(value -> !WriterVersion.hasVersion(value))
                     .flatMap(history::findHead)
                     .stream()
                     .flatMap(earlier -> earlier.metadata().snapshots().stream())

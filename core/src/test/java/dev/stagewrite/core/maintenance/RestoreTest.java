@@ -108,6 +108,29 @@ class RestoreTest {
         "already published as version 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void metadataLogProtectsIdAfterAnUpdateByPreviousRelease(boolean isUpdatedFirst) {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    VersionManager versions = new VersionManager(fixture.table);
+    versions.expireVersions(Duration.ZERO, 1, false);
+    new GarbageCollector(fixture.table).collectTable(false);
+    ReleasedFormat.downgradeTable(fixture);
+    versions.createTag("audit", null, false);
+    ReleasedFormat.downgradeHeadToVersion3(fixture);
+    deleteObjects("_states/first/");
+    deleteObjects("_pointers/jobs/");
+    if (isUpdatedFirst) {
+      versions.deleteTag("audit", false);
+    }
+
+    assertFailure(
+        () -> fixture.openJob("first", APPEND, 1),
+        ErrorCode.CORRUPT_DATA,
+        "already published as version 1");
+  }
+
   @Test
   void restoredPointerOfPreviousReleaseIsNotUpdatedWhileListingFails() {
     fixture.commitJob("first", APPEND, "a");

@@ -12,6 +12,7 @@ import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.table.MetadataChecksum;
 import dev.stagewrite.core.table.Table;
+import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.WriterVersion;
 
 /** Makes the objects of a table look as if an earlier release had written them. */
@@ -95,6 +96,19 @@ public final class ReleasedFormat {
             hasChecksum ? MetadataChecksum.addChecksum(json) : json);
       }
     }
+  }
+
+  /** Gives the head the pointer value of release 0.4.0. */
+  public static void downgradeHeadToVersion3(TestTable fixture) {
+    Table table = fixture.table;
+    TableHead head = table.loadHead();
+    String value = head.pointerValue().replace(SUFFIX, "-w3");
+    table.writeFile(
+        table.getLayout().getMetadataFile(value),
+        fixture.store.readObject(table.getLayout().getMetadataFile(head.pointerValue())));
+    table.writeFile(table.getLayout().getPointer(), value.getBytes(UTF_8));
+    fixture.store.getObjects().remove(table.getLayout().getPointerRecord(head.getNumber()));
+    table.createPointerRecord(value);
   }
 
   /** Returns the content of a version pointer without the minimum writer version. */
