@@ -10,4 +10,7 @@
 
 **Test.** `LeaderLeaseTest.corruptRecordIsReplacedAfterASecondRead` and `recordOfALaterReleaseIsNotReplaced`.
 
+**A damaged digit.** A flipped bit made `formatVersion` 5 or 6, which was taken for a later release, so that lease was never replaced. The checksum depends on the version.
+A record whose checksum is that of version 3 or 4 is now corrupt, whatever it states (`recordWithADamagedVersionIsReplaced`, `RecordFormatTest.refusesEveryFlippedBitAndEveryTruncation`).
+
 **Cost.** As with a lost record, the registry is gone: a job continues only if its client is still waiting.

@@ -239,6 +239,19 @@ class LeaderLeaseTest {
   }
 
   @Test
+  void recordWithADamagedVersionIsReplaced() throws IOException {
+    new Candidate("first", 0, 0).lease.pollLease();
+    Path file = directory.resolve("lease");
+    Files.writeString(file, Files.readString(file).replaceFirst("[0-9]", "9"));
+    Candidate second = new Candidate("second", 0, 0);
+
+    assertThatThrownBy(second.lease::pollLease).hasMessageContaining("corrupt");
+    second.lease.pollLease();
+
+    assertThat(startedTerms).containsExactly("first", "second");
+  }
+
+  @Test
   void recordOfALaterReleaseIsNotReplaced() throws IOException {
     String content =
         "{\"formatVersion\":99,\"crc32c\":%d,\"value\":{}}"

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,11 +110,18 @@ public record RecordFormat<T>(String name, Class<T> type, Consumer<ObjectNode> v
   private @Nullable T decodeWithChecksum(byte[] content, Matcher header, Object source)
       throws IOException {
     int storedVersion = Integer.parseInt(header.group(1));
-    checkVersion(storedVersion, source);
     int length = content.length - header.end() - 1;
-    if (content[content.length - 1] != '}'
-        || computeChecksum(storedVersion, content, header.end(), length)
-            != Long.parseLong(header.group(2))) {
+    long checksum = Long.parseLong(header.group(2));
+    IntPredicate hasChecksumOfVersion =
+        version ->
+            content[content.length - 1] == '}'
+                && computeChecksum(version, content, header.end(), length) == checksum;
+    // A later version with the checksum of a known one is a damaged digit.
+    if (storedVersion > VERSION
+        && IntStream.rangeClosed(3, VERSION).noneMatch(hasChecksumOfVersion)) {
+      checkVersion(storedVersion, source);
+    }
+    if (!hasChecksumOfVersion.test(storedVersion)) {
       throw new IOException("its value does not have crc32c=" + header.group(2));
     }
     return storedVersion >= 3

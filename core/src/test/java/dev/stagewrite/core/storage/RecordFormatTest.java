@@ -26,7 +26,7 @@ class RecordFormatTest {
     for (int bitIndex = 0; bitIndex < content.length * 8; bitIndex++) {
       byte[] flipped = content.clone();
       flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
-      assertRefused(flipped, ErrorCode.CORRUPT_DATA, ErrorCode.UNSUPPORTED_FORMAT);
+      assertRefused(flipped, ErrorCode.CORRUPT_DATA);
     }
     for (int length = 0; length < content.length; length++) {
       assertRefused(Arrays.copyOf(content, length), ErrorCode.CORRUPT_DATA);
