@@ -219,7 +219,8 @@ record PublishedStatements(Environment environment, SqlRequest script) {
       int number,
       Set<Location> writtenTables,
       boolean isScriptFinished,
-      boolean shouldRestart) {
+      boolean shouldRestart,
+      boolean mayHaveBeenSkipped) {
     JobKey key = new JobKey(location, getJobs(location, number).findCurrentId());
     Table table = openTable(location);
     // The state stays COMMITTING for a moment after the version is published.
@@ -228,10 +229,10 @@ record PublishedStatements(Environment environment, SqlRequest script) {
     StateReconciler.Reconciled found = reconciler.reconcileState();
     JobState state = found.observation().map(JobStateMachine.Observation::state).orElse(null);
     CommitResult commit = state == null ? null : state.result();
-    if (state == null && new ScriptTargets(environment, script).isConditional(number)) {
+    if (state == null && mayHaveBeenSkipped) {
       throw describeUndoneJob(
           key,
-          "the table was dropped or restored since, and has no such job. If release 0.4.0 ran the statement, its IF [NOT] EXISTS may instead have skipped it: that release did not record which");
+          "the table was dropped or restored since, and has no such job. The statement's IF [NOT] EXISTS may instead have skipped it: release 0.4.0, which ran it, did not record which");
     }
     if (commit == null) {
       throw describeUndoneJob(

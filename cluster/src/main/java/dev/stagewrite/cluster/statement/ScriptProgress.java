@@ -55,6 +55,7 @@ final class ScriptProgress {
   private final String digest;
   private State state;
   private @Nullable String etag;
+  private boolean hasInferredJobs;
 
   /** Reads the progress, and refuses a script that differs from the one that has the id. */
   ScriptProgress(Environment environment, SqlRequest script) {
@@ -89,6 +90,13 @@ final class ScriptProgress {
   /** Returns the table in which a finished statement has published a version. */
   Optional<Location> findTable(int number) {
     return listJobs().contains(number) ? targets.findWrittenTable(number) : Optional.empty();
+  }
+
+  /**
+   * Returns whether a record of format version 3 leaves open if a condition skipped the statement.
+   */
+  boolean mayHaveBeenSkipped(int number) {
+    return hasInferredJobs && targets.isConditional(number);
   }
 
   /** Returns whether the script has started to drop the table of a statement since that ended. */
@@ -181,6 +189,7 @@ final class ScriptProgress {
           jobId, state.statementNumber());
     }
     if (state.jobs() == null) {
+      hasInferredJobs = true;
       List<Integer> jobs =
           IntStream.rangeClosed(1, state.statementNumber())
               .filter(number -> hasFinished(number) && hasPublishedInVersion3(number))

@@ -400,7 +400,8 @@ record StatementRunner(
                 number,
                 progress.listTables(),
                 isFinished(submission, progress),
-                submission.shouldRestart()));
+                submission.shouldRestart(),
+                progress.mayHaveBeenSkipped(number)));
       }
     } catch (StagewriteException e) {
       // Another runner may have reached the script's own DROP TABLE meanwhile.

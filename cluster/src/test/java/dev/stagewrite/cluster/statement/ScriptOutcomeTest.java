@@ -193,6 +193,15 @@ class ScriptOutcomeTest extends StatementTestBase {
   }
 
   @Test
+  void undoneCreationInACurrentRecordIsNotBlamedOnAnEarlierRelease() {
+    SqlRequest script = SqlRequest.of("current", "CREATE TABLE IF NOT EXISTS present.t (a INT)");
+    runScript(script);
+    runSql("DROP TABLE present.t");
+
+    assertUndone(script, "has no such job. This run wrote nothing");
+  }
+
+  @Test
   void recordOfVersion3DoesNotHideTheLossOfAConditionalAlteration() throws IOException {
     runSql("CREATE TABLE altered.t (a INTEGER)");
     SqlRequest script =
