@@ -18,3 +18,5 @@ and a query that takes longer than the interval between commits never ends.
 | Require the id | Programs that follow the manual of 0.4.0 would fail |
 | Hold the request until the query ends | Their timeouts expect an answer within 250 ms |
 | Discard a result that was not collected at once | A client that sleeps between polls would compute each query twice or for ever, and a query that is still running stays stale |
+| Refuse only a request that is ambiguous | Every poll that follows a commit is, so a slow query of a busy table would always fail |
+| Tell runs apart by their connection | A client may open one for each poll, or reuse one for every run, and a standby forwards over its own |
