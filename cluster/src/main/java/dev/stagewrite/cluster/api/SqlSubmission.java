@@ -112,6 +112,7 @@ public record SqlSubmission(
         shouldAbortOnFailure,
         shouldOnlyStage,
         true,
+        replacedJobIds,
         submissionId);
   }
 
