@@ -10,7 +10,7 @@ from support.releases import build_release
 from support.scenario import IS_CONTROL, directory
 from support.tables import query_table
 
-launcher = build_release("0.1.0")
+launcher = build_release("0.1.0", is_trigger=False)
 table = directory / "invoices"
 for arguments in [
     build_append(table, 1),
@@ -20,7 +20,14 @@ for arguments in [
 ]:
     run_checked(*arguments, launcher=launcher)
 shutil.rmtree(table / "_states/night-1")
-run_checked("tag", "--table", table, "--name", "audit", launcher=build_release("0.4.0"))
+run_checked(
+    "tag",
+    "--table",
+    table,
+    "--name",
+    "audit",
+    launcher=build_release("0.4.0", is_trigger=False),
+)
 if not IS_CONTROL:
     # As gc does once 100 more updates have removed these files from the log.
     for path in (table / "metadata").glob("*.metadata.json"):
