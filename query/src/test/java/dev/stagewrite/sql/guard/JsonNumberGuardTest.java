@@ -44,6 +44,9 @@ class JsonNumberGuardTest {
           j ->> 'fee'                               | 0.10
           text ->> '$.o.n'                          | -12345678901234567.89
           j ->> key                                 | 0.10
+          j[key]                                    | 0.10
+          j.o.l[length(key) - 3]                    | 0.00000010
+          [j[key] FOR x IN [1]]                     | [0.10]
           j ->> 'a b'                               | 1E3
           j ->> 'note'                              | "fee": 1.50
           j -> 'code'                               | "1.50"
@@ -132,10 +135,54 @@ class JsonNumberGuardTest {
         .hasMessageContaining("12345678901234567.89 would be rounded");
   }
 
-  private static List<String> evaluateExpression(String expression) {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ['$.fee', '$.code'] AS paths       | d ->> paths             | [[0.10, 1.50]]
+          ['$.fee'] AS paths, paths AS other | json_extract(d, other)  | [[0.10]]
+          '$.o.l' AS prefix                  | d ->> concat(prefix, '[*]') | [[0.00000010, 2.0, 3]]
+          ['$.code'] AS key                  | d ->> key               | [0.10]
+          'n' AS field                       | {'n': d.fee}[field]     | [0.10]
+          """)
+  void lambdaReadsPathFromAlias(String items, String lookup, String expectedText) {
+    String sql = "SELECT result::VARCHAR FROM (SELECT %s, [%s FOR d IN [j]] AS result FROM t)";
+
+    assertThat(evaluateQuery(sql.formatted(items, lookup))).containsExactly(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          s.n                | s.n           | 12345678901234567.89
+          s['n']             | s['n']        | 12345678901234567.89
+          abs(s.n)           | abs(s.n)      | 12345678901234567.89
+          part.documents[1]  | part.documents[1].fee | 0.10
+          part.document      | part.document.fee | 0.10
+          j.fee              | j.fee         | 0.10
+          j[key]             | j[key]        | 0.10
+          """)
+  void lambdaReadsGroupKey(String key, String value, String expectedText) {
     String sql =
+        """
+        SELECT [concat(%s, suffix) FOR suffix IN ['']][1], max(j.plain)
+        FROM (SELECT *, {'document': j, 'documents': [j]} AS part FROM t) GROUP BY %s""";
+
+    assertThat(evaluateQuery(sql.formatted(value, key))).containsExactly(expectedText);
+  }
+
+  private static List<String> evaluateExpression(String expression) {
+    return evaluateQuery(
         "SELECT (%s)::VARCHAR FROM (SELECT j, {'a': j -> 'o'} AS part FROM t)"
-            .formatted(expression);
+            .formatted(expression));
+  }
+
+  private static List<String> evaluateQuery(String sql) {
     AnalysisContext context =
         new AnalysisContext(engine, sql, Map.of("t", engine.describeQuery("FROM t")));
     return engine.query(RewritePipeline.rewriteQuery(context).getSql(), row -> row.getString(1));

@@ -8,6 +8,7 @@ import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.BoundType;
 import dev.stagewrite.sql.analysis.Expressions;
+import dev.stagewrite.sql.arithmetic.CapturedValues;
 import dev.stagewrite.sql.rewrite.Let;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.Item;
@@ -73,10 +74,12 @@ public final class JsonNumberGuard {
         lookups.putIfAbsent(call, Lookup.ofScalar(call.getName()));
       }
     }
+    CapturedValues captures = new CapturedValues(context);
     context.findNodes(Lambda.class).stream()
         .filter(lambda -> lambda.hasKeyword() && !Let.isGenerated(lambda))
         .flatMap(lambda -> lambda.findNodes(SqlExpression.class).stream())
-        .forEach(node -> lookups.computeIfAbsent(node, unused -> findLookup(context, node)));
+        .forEach(
+            node -> lookups.computeIfAbsent(node, unused -> findLookup(context, captures, node)));
     for (SqlExpression outer : List.copyOf(lookups.keySet())) {
       SqlNode node = outer;
       while (!node.listChildren().isEmpty()
@@ -102,7 +105,8 @@ public final class JsonNumberGuard {
   }
 
   /** Returns null unless {@code node} is a lookup. Its path decides whether it returns a list. */
-  private static @Nullable Lookup findLookup(AnalysisContext context, SqlExpression node) {
+  private static @Nullable Lookup findLookup(
+      AnalysisContext context, CapturedValues captures, SqlExpression node) {
     String function;
     if (node instanceof Lambda arrow && !arrow.hasKeyword()) {
       function = "json_extract";
@@ -113,7 +117,9 @@ public final class JsonNumberGuard {
     } else {
       return null;
     }
-    SqlExpression path = node instanceof Call call ? call.getOperand(1) : ((Lambda) node).body();
+    SqlExpression path =
+        captures.expandAliases(
+            node instanceof Call call ? call.getOperand(1) : ((Lambda) node).body());
     Lookup scalar = Lookup.ofScalar(function);
     // Only a constant can be a list of paths, or have a wildcard.
     boolean isList =
@@ -186,7 +192,7 @@ public final class JsonNumberGuard {
         : Optional.empty();
   }
 
-  private static boolean isLookup(BoundExpression bound) {
+  static boolean isLookup(BoundExpression bound) {
     return bound.operands().size() == 2 && bound.isCall(TEXT_FUNCTIONS + "|" + JSON_FUNCTIONS);
   }
 
@@ -207,14 +213,16 @@ public final class JsonNumberGuard {
     }
     BoundExpression bound = requireNonNull(lookup.bound);
     String path = bound.getOperand(1).getConstantText();
-    if (!path.startsWith("$")) {
-      return node;
-    }
     if (node.isOperation(OperationType.ARRAY_EXTRACT)
         || node.isOperation(OperationType.STRUCT_EXTRACT)) {
-      return rewriteLookup(editor, lookup, (SqlExpression) operands.get(0), Literal.ofString(path));
+      // DuckDB converts a constant subscript to a path, and passes a computed one unchanged.
+      return rewriteLookup(
+          editor,
+          lookup,
+          (SqlExpression) operands.get(0),
+          path.startsWith("$") ? Literal.ofString(path) : (SqlExpression) operands.get(1));
     }
-    if (node instanceof ColumnReference column) {
+    if (node instanceof ColumnReference column && path.startsWith("$")) {
       // Each name after the JSON value is one lookup.
       int nameCount = column.path().size() - 1;
       for (BoundExpression inner = bound.getOperand(0);

@@ -6,6 +6,7 @@ import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.Expressions;
+import dev.stagewrite.sql.arithmetic.CapturedValues;
 import dev.stagewrite.sql.rewrite.Let;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.syntax.FromItem;
@@ -14,16 +15,20 @@ import dev.stagewrite.sql.syntax.OperationType;
 import dev.stagewrite.sql.syntax.SqlExpression;
 import dev.stagewrite.sql.syntax.SqlExpression.ColumnReference;
 import dev.stagewrite.sql.syntax.SqlExpression.Lambda;
+import dev.stagewrite.sql.syntax.SqlExpression.Literal;
 import dev.stagewrite.sql.syntax.SqlExpression.Operation;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Keeps the numbers that a dot or a subscript in a lambda reads from JSON. The plan does not locate
- * those lookups, so the operand of each dot and subscript is marked if its type is JSON.
+ * those lookups, so the operand of each dot and subscript is marked if its type is JSON. A lookup
+ * that is known to read no JSON, or that repeats a located one, stays unchanged, because it can be
+ * a key of GROUP BY.
  */
 final class JsonSubscriptGuard {
   private static final String CONTAINER = Let.formatName(0) + "_container";
@@ -42,8 +47,7 @@ final class JsonSubscriptGuard {
         || !context.getPlan().hasExpression(JsonSubscriptGuard::isSubscript)) {
       return context;
     }
-    // For a dotted name, the number of its first names that are the container.
-    IdentityHashMap<SqlExpression, Integer> targets = new IdentityHashMap<>();
+    IdentityHashMap<SqlExpression, UnaryOperator<SqlExpression>> targets = new IdentityHashMap<>();
     List<Lambda> lambdas =
         context.findNodes(Lambda.class).stream()
             .filter(lambda -> lambda.hasKeyword() && !Let.isGenerated(lambda))
@@ -59,19 +63,34 @@ final class JsonSubscriptGuard {
             .map(SqlTypes::foldName)
             .filter(name -> !parameterNames.contains(name))
             .collect(Collectors.toSet());
+    QueryEditor editor = new QueryEditor(context);
+    CapturedValues captures = new CapturedValues(context);
+    Set<SqlExpression> locatedLookups =
+        context.getBoundForms().matchExpressions(JsonNumberGuard::isLookup).keySet();
     for (Lambda lambda : lambdas) {
       for (SqlExpression node : lambda.body().findNodes(SqlExpression.class)) {
-        if (node instanceof ColumnReference name) {
-          targets.put(node, tableNames.contains(SqlTypes.foldName(name.path().get(0))) ? 2 : 1);
-        } else if (node.isOperation(OperationType.ARRAY_EXTRACT)
-            || node.isOperation(OperationType.STRUCT_EXTRACT)) {
-          targets.put(node, 0);
+        if (locatedLookups.contains(node) && captures.readsOnlyColumns(node)) {
+          continue;
+        }
+        if (node instanceof ColumnReference name && name.path().size() > 1) {
+          int nameCount =
+              captures
+                  .findFieldPathLength(name)
+                  .orElse(tableNames.contains(SqlTypes.foldName(name.path().get(0))) ? 2 : 1);
+          targets.put(node, unused -> rewriteName(editor, name, nameCount));
+        } else if (node instanceof Operation subscript
+            && (node.isOperation(OperationType.ARRAY_EXTRACT)
+                || node.isOperation(OperationType.STRUCT_EXTRACT))
+            && !captures.hasNestedType(subscript.operands().get(0))) {
+          // The key of a struct must stay a constant, and no rule edits the body of a Let.
+          SqlExpression key = subscript.operands().get(1);
+          boolean isBound =
+              Expressions.readsColumn(key) && !(captures.expandAliases(key) instanceof Literal);
+          targets.put(node, edited -> rewriteSubscript(editor, (Operation) edited, isBound));
         }
       }
     }
-    QueryEditor editor = new QueryEditor(context);
-    return editor.rewriteEntries(
-        targets, (node, nameCount) -> rewriteNode(editor, node, nameCount));
+    return editor.rewriteEntries(targets, (node, rewriter) -> rewriter.apply(node));
   }
 
   private static boolean isSubscript(BoundExpression bound) {
@@ -80,20 +99,22 @@ final class JsonSubscriptGuard {
             || bound.getOperand(1).getConstantText().matches("(?s)\\$(\\.\"|\\[).*"));
   }
 
-  private static SqlExpression rewriteNode(QueryEditor editor, SqlExpression node, int nameCount) {
-    if (node instanceof Operation subscript) {
-      SqlExpression key = subscript.operands().get(1);
-      // The key of a struct must stay a constant, and no rule edits the body of a Let.
-      boolean isBound = Expressions.readsColumn(key);
-      return guardLookup(
-          editor,
-          subscript.operands().get(0),
-          isBound ? List.of(new Item(KEY, key)) : List.of(),
-          new Operation(
-              subscript.type(),
-              List.of(new ColumnReference(CONTAINER), isBound ? new ColumnReference(KEY) : key)));
-    }
-    List<String> path = ((ColumnReference) node).path();
+  private static SqlExpression rewriteSubscript(
+      QueryEditor editor, Operation subscript, boolean isBound) {
+    SqlExpression key = subscript.operands().get(1);
+    return guardLookup(
+        editor,
+        subscript.operands().get(0),
+        isBound ? List.of(new Item(KEY, key)) : List.of(),
+        new Operation(
+            subscript.type(),
+            List.of(new ColumnReference(CONTAINER), isBound ? new ColumnReference(KEY) : key)));
+  }
+
+  /** The first {@code nameCount} names of {@code node} are the container. */
+  private static SqlExpression rewriteName(
+      QueryEditor editor, ColumnReference node, int nameCount) {
+    List<String> path = node.path();
     if (path.size() <= nameCount) {
       return node;
     }

@@ -1,0 +1,7 @@
+# A computed subscript on JSON rounded numbers
+
+- **Found by:** a developer, while comparing [another fix](lambda-guard-hides-keys-and-aliases.md) with the earlier build.
+- **Symptom:** `document[key]` and `document.prices[index]` returned `1.5` for `1.50`, and rounded a long number to a `DOUBLE`, unless the subscript was a literal.
+- **Cause:** The guard took the path from the constant to which DuckDB converts a literal subscript, and skipped the lookup if there was none.
+- **Fix:** It then uses the subscript itself, as DuckDB does.
+- **Test:** The `j[key]` cases of `JsonNumberGuardTest.returnsTextOfNumber`.

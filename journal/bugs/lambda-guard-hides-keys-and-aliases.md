@@ -1,0 +1,10 @@
+# The JSON guard refused aliases and group keys in a lambda
+
+- **Found by:** an independent tester (a model). Release 0.4.0 ran both queries.
+- **Symptom:** `SELECT ['$.a'] AS paths, [d ->> paths FOR d IN documents]` was refused, because the path "must be a constant expression". A lambda that read the
+  `GROUP BY` key `customer.name` was refused if the query had a dot or a subscript on JSON anywhere.
+- **Cause:** The plan has no types for a lambda. So the guard took every name in a path for a column, and passed it as a parameter, which is no constant. It also split every dotted
+  name and subscript to test the container's type at run time, after which the expression no longer equalled its key.
+- **Fix:** `CapturedValues` resolves what a lambda reads from its query. A path is tested with its aliases expanded. A dot or subscript on a struct, list or map column stays unchanged,
+  and one on JSON that repeats a located lookup gets that lookup's guard. A container whose type is unknown, or that reads a parameter, keeps the test at run time.
+- **Test:** `JsonNumberGuardTest.lambdaReadsPathFromAlias` and `lambdaReadsGroupKey`.
