@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rewrites that let one side of a join prune the other keep the result. */
 class JoinRewriteTest {
@@ -67,5 +68,24 @@ class JoinRewriteTest {
                 .flatMap(scan -> scan.filters().stream())
                 .flatMap(filter -> filter.values().stream()))
         .containsExactlyElementsOf(isPruned ? List.of("999", "2000") : List.of());
+  }
+
+  /** The left side is far smaller, so the stage swaps the sides. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "unit = 's' AND code::INTEGER > 50",
+        "unit LIKE 's%' AND code::INTEGER = w",
+        "unit <> 'us' AND code::INTEGER BETWEEN 20 AND 90 AND v >= w",
+        "unit = 's' AND sqrt(if(unit = 's', w, -1)) > 5",
+        "v % 2 = 0 AND v = w AND code::INTEGER > 50"
+      })
+  void antiJoinEvaluatesNoConditionForAnExcludedRow(String condition) {
+    fixture.compareAllMethods(
+        """
+        SELECT s.id, w FROM (SELECT *, ['s', 'us'][1 + w % 2] AS unit, if(w % 2 = 0, w::VARCHAR, 'bad') AS code FROM scattered) s
+        ANTI JOIN history h ON s.id = h.id AND\s"""
+            + condition,
+        1);
   }
 }

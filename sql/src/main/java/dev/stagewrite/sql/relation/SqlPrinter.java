@@ -132,7 +132,7 @@ public final class SqlPrinter {
                 join.keys().stream()
                     .map(
                         key -> key.leftColumn() + " " + key.comparison() + " " + key.rightColumn()),
-                join.conditions().stream().map(Expression::getSql)));
+                join.conditions().stream().map(term -> formatJoinCondition(join, term))));
     String left = "(" + formatQuery(join.left()) + ")";
     String right = "(" + formatQuery(join.right()) + ")";
     if (isRangeFilterWithResidual(join)) {
@@ -167,6 +167,23 @@ public final class SqlPrinter {
         + right
         + " ON "
         + (condition.isEmpty() ? "true" : condition);
+  }
+
+  /**
+   * In a RIGHT_ANTI join, unlike in the ANTI join that it stands for, DuckDB evaluates the operands
+   * of a comparison on the returned side for all its rows. A call stays a residual predicate, which
+   * only sees pairs.
+   */
+  private static String formatJoinCondition(Join join, Expression condition) {
+    boolean mustStayResidual =
+        join.type() == JoinType.RIGHT_ANTI
+            && !join.keys().isEmpty()
+            && join.right().listColumns().containsAll(condition.getColumns())
+            && condition
+                .findTree(SqlExpression.class)
+                .filter(ExpressionFailures::canFail)
+                .isPresent();
+    return mustStayResidual ? "coalesce(" + condition.getSql() + ", false)" : condition.getSql();
   }
 
   /** Returns the conjunction of {@code terms}. Unlike AND, CASE skips a row's later terms. */
