@@ -27,6 +27,7 @@ class NameScopeTest extends StatementTestBase {
         CREATE MACRO choose_variant() AS CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN 'b' END;
         CREATE MACRO choose_upper() AS upper(choose_variant());
         CREATE TABLE parts AS FROM (VALUES (1), (2)) v(id);
+        CREATE TABLE kits AS SELECT {'parts': {'id': 7}} AS main;
         CREATE MACRO plus(x, y) AS x + y;
         CREATE VIEW s.latest AS
         """
@@ -71,6 +72,11 @@ class NameScopeTest extends StatementTestBase {
       FROM parts WHERE EXISTS (FROM (SELECT {'parts': {'id': 1}} AS main) WHERE main.parts.id = 1) ORDER BY id | [[1], [2]]
       SELECT main.parts.id FROM (SELECT {'parts': {'id': 7}} AS main) WHERE 1 IN (FROM parts)      | [[7]]
       SELECT main.parts.id FROM (SELECT {'id': 7} AS parts) main, parts WHERE parts.id = 1         | [[7]]
+      SELECT main.parts.id FROM kits WHERE 1 IN (FROM parts)                                       | [[7]]
+      SELECT main.parts.id FROM (SELECT COLUMNS('(n)') AS 'mai\\1' FROM (SELECT {'parts': {'id': 7}} AS n)) WHERE 1 IN (FROM parts) | [[7]]
+      SELECT main.parts.id, parts.id FROM parts WHERE MAIN.Parts.id > 1                            | [[2, 2]]
+      SELECT "default".parts.id FROM parts ORDER BY 1                                              | [[1], [2]]
+      FROM parts WHERE EXISTS (FROM (SELECT 1 AS id) parts WHERE main.parts.id = 2)                | [[2]]
       SELECT DISTINCT choose_variant() FROM range(1000) ORDER BY 1                                 | [[a], [b]]
       SELECT DISTINCT choose_upper() FROM range(1000) ORDER BY 1                                   | [[A], [B]]
       SELECT DISTINCT label_of(floor(random() * 2), 'b') FROM range(1000) ORDER BY 1               | [[a], [b]]

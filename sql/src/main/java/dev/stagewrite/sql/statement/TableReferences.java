@@ -39,6 +39,9 @@ public final class TableReferences {
 
   private static final String MARKER_PREFIX = "stagewrite_table_";
 
+  /** DuckDB's and the warehouse's names for the namespace of a table that has none. */
+  private static final Set<String> IMPLICIT_NAMESPACES = Set.of("main", "default");
+
   /**
    * A table that no CTE defines.
    *
@@ -53,6 +56,7 @@ public final class TableReferences {
   private final Query query;
   private final List<FromItem> tables;
   private final Map<List<String>, Boolean> pathAliasNeeds = new HashMap<>();
+  private final Map<String, List<String>> implicitPathsByName = new HashMap<>();
   private final Map<DottedName, String> replacements = new LinkedHashMap<>();
   private final Set<NamedTable> externalTables = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -101,7 +105,6 @@ public final class TableReferences {
     Map<DottedName, FromItem> items = findTables(requireNonNull(candidates.get(true)));
     requireNonNull(candidates.get(false)).forEach(name -> items.putAll(findTables(List.of(name))));
     TextEdits edits = new TextEdits(sql);
-    Set<List<String>> replacedPaths = new HashSet<>();
     items.forEach(
         (name, item) -> {
           NamedTable table = (NamedTable) item.source();
@@ -111,12 +114,15 @@ public final class TableReferences {
                   unused ->
                       resolver.apply(
                           new Reference(QualifiedName.of(name.names()), table.version())))
-              .ifPresent(
-                  replacement -> {
-                    replacements.put(name, replacement);
-                    replacedPaths.add(foldPath(table.path()));
-                  });
+              .ifPresent(replacement -> replacements.put(name, replacement));
         });
+    findImplicitPaths();
+    Set<List<String>> replacedPaths =
+        replacements.keySet().stream()
+            .map(
+                name ->
+                    foldPath(qualifyPath((NamedTable) requireNonNull(items.get(name)).source())))
+            .collect(Collectors.toSet());
     replacements.forEach(
         (name, replacement) ->
             replaceTable(edits, name, requireNonNull(items.get(name)), replacement));
@@ -169,7 +175,7 @@ public final class TableReferences {
         (name.getFirst().start() == tokens.get(name.startIndex() - 1).end() ? " " : "")
             + replacement
             + (needsAlias
-                ? " AS " + Sql.quoteIdentifier(chooseAlias(((NamedTable) item.source()).path()))
+                ? " AS " + Sql.quoteIdentifier(chooseAlias(qualifyPath((NamedTable) item.source())))
                 : ""));
     if (((NamedTable) item.source()).version() != null) {
       int index = name.getEndIndex();
@@ -181,6 +187,37 @@ public final class TableReferences {
           new TokenReader(sql, tokens.subList(index + 1, tokens.size())).findClosingParenthesis(),
           "");
     }
+  }
+
+  /**
+   * Finds the prefixes such as {@code main.orders} in {@code main.orders.id} that can only mean a
+   * table without a namespace. Otherwise main can be a table, a struct or another table's
+   * namespace.
+   */
+  private void findImplicitPaths() {
+    query.findNodes(SqlExpression.ColumnReference.class).stream()
+        .filter(column -> column.path().size() > 2)
+        .map(column -> foldPath(column.path().subList(0, 2)))
+        .distinct()
+        .filter(
+            path ->
+                IMPLICIT_NAMESPACES.contains(path.get(0))
+                    && !query.hasNode(
+                        FromItem.class, item -> SqlTypes.isSameName(item.getName(), path.get(0)))
+                    && !query.hasNode(
+                        NamedTable.class, table -> foldPath(table.path()).equals(path))
+                    // The alias of a COLUMNS can generate any name.
+                    && !query.hasNode(SqlExpression.Star.class, SqlExpression.Star::isColumns)
+                    && !mayBeColumn(path.get(0)))
+        .forEach(path -> implicitPathsByName.putIfAbsent(path.get(1), path));
+  }
+
+  /** Returns the path of {@code table}, with the implicit namespace that a column gives it. */
+  private List<String> qualifyPath(NamedTable table) {
+    List<String> path = implicitPathsByName.get(SqlTypes.foldName(table.getName()));
+    return path != null && table.path().size() == 1 && externalTables.contains(table)
+        ? List.of(path.get(0), table.getName())
+        : table.path();
   }
 
   /** Replaces the table in {@code namespace.table.column} by its alias. */
@@ -223,7 +260,7 @@ public final class TableReferences {
         item ->
             item.alias().isEmpty()
                 && item.source() instanceof NamedTable table
-                && foldPath(table.path()).equals(path);
+                && foldPath(qualifyPath(table)).equals(path);
     Predicate<FromItem> isHomonym =
         isTable.negate().and(item -> SqlTypes.isSameName(item.getName(), name));
     boolean isJoinedToHomonym = false;
