@@ -94,6 +94,12 @@ record RowChangeParser(ClauseParser parser, List<Cte> ctes) {
     reader.requirePhrase("THEN");
     RowChange.Action action = parseAction(reader);
     reader.requireEnd();
+    // A clause with a row of the table replaces that row. DuckDB refuses the other mismatches.
+    if (match != RowChange.Match.NOT_MATCHED_BY_TARGET
+        && (action instanceof RowChange.Insert || action instanceof RowChange.InsertAll)) {
+      throw StagewriteException.ofInvalidInput(
+          "Unsupported SQL: MERGE can INSERT only in a WHEN NOT MATCHED [BY TARGET] clause. To add a row beside a matched one, make its source row fail the ON condition, or use INSERT ... SELECT");
+    }
     return new RowChange.Clause(match, condition, action);
   }
 

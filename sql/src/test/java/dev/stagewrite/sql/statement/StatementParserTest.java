@@ -150,6 +150,9 @@ class StatementParserTest {
       INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING    | use MERGE
       INSERT OR REPLACE INTO a VALUES (1)                | use MERGE
       UPDATE a SET (x, y) = (FROM b)                     | one for each
+      MERGE INTO a USING b USING (k) WHEN MATCHED THEN INSERT VALUES (1) | INSERT only in
+      MERGE INTO a USING b USING (k) WHEN MATCHED AND b.k > 1 THEN INSERT BY NAME | INSERT only in
+      MERGE INTO a USING b USING (k) WHEN NOT MATCHED BY SOURCE THEN INSERT DEFAULT VALUES | INSERT only in
       CREATE TABLE a (id INT PRIMARY KEY)                | "PRIMARY"
       CREATE TEMP TABLE a AS SELECT 1                    | "TEMP"
       DROP TABLE a, b                                    | ","
