@@ -12,10 +12,10 @@
   always built the side that it does not return. An independent tester (a model) showed that a tiny outer side was then never broadcast. One row against 40 million took 13 s in place of 3 s,
   and ran out of memory in a stage without a plan for hot keys; 300 rows with uniform keys took 7.4 s in place of 2.7 s, and exchanged 70 MB. TPC-H 21 had four more stages.
   A limit on the outer rows would only move that regression to the limit. The right choice depends on the outer rows of the hot key, which the estimates lack, so the job would have to choose at run time.
-- **Still open:** `known-issues/small_exists_tests_all_pairs.py`.
+- **Still open:** `known-issues/small_exists_tests_all_pairs.py`. Plain DuckDB has the same inner join for that query, and took 78 s for a twentieth of its rows (one run, two threads, a loaded machine).
 - **Second fix:** With other conditions and a key that is hot on both sides, every batch built a table of one whole side. A plain plan is linear there only if most rows match early. So the left rows
   are first matched with one in 1,024 right rows, chosen by a hash, and only the unmatched ones with all. An anti join on two inequalities of 25 million rows, 45% in one key, took 13.5 CPU seconds in place of 43.4 (one run each; plain DuckDB, 6.1 and 7.5).
-  Cost: two more exchanges of the hot rows' sample and remainder. An inner or outer join of such a key still builds one whole side in every batch.
+  Cost: two more exchanges of the hot rows' sample and remainder. An inner or outer join of such a key still builds one whole side in every batch (`HotKeyTest.knownIssueKeyThatIsHotOnBothSidesIsDividedOnBoth`).
 - **Test:** `HotKeyTest.listsNoPairsToTestWhetherAMatchExists`, `keepsTheInnerJoinOfAnExistsWithFewOuterRows`, `exchangesNoInnerRowsForFewOuterRows`, `matchesASampleBeforeAllRowsOfAKeyThatIsHotOnBothSides`.
 
 Times are single runs of `run --slots 6` with 4 GB, with the JVM's start, on 8 shared cores at a load average of 60 to 100. A hot key has 45% of the rows.

@@ -1,12 +1,17 @@
 package dev.stagewrite.planner;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.job.Job;
 import dev.stagewrite.engine.RangeFunction;
 import dev.stagewrite.plan.BatchDescription;
+import dev.stagewrite.plan.ExchangeRange;
+import dev.stagewrite.plan.HotKeyRole;
 import dev.stagewrite.plan.HotKeyVariants;
 import dev.stagewrite.plan.JobStages;
 import dev.stagewrite.plan.QueryPlan;
@@ -16,7 +21,9 @@ import dev.stagewrite.planner.request.QueryRequest;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -377,6 +384,36 @@ class HotKeyTest {
 
     assertThatThrownBy(() -> assertThat(stageSql).anyMatch(text -> text.contains("_left_match")))
         .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void knownIssueKeyThatIsHotOnBothSidesIsDividedOnBoth() {
+    String sql = "SELECT a.id, b.day FROM e a JOIN e b ON a.hot = b.hot AND a.id + b.id = 3000";
+    List<BatchDescription> hotBatches =
+        listHotStages(runQuery(sql, 1)).stream()
+            .flatMap(
+                stage ->
+                    stage.listExchangeBatches().stream()
+                        .filter(batch -> readsHotParts(stage, batch)))
+            .toList();
+    Map<String, Set<ExchangeRange>> rangesByView =
+        hotBatches.stream()
+            .flatMap(batch -> batch.ranges().entrySet().stream())
+            .collect(groupingBy(Map.Entry::getKey, mapping(Map.Entry::getValue, toSet())));
+    assertThat(hotBatches).hasSizeGreaterThan(1);
+    assertThat(rangesByView).hasSize(2);
+
+    // A view with one range is read whole by every batch.
+    assertThatThrownBy(
+            () -> assertThat(rangesByView.values()).allMatch(ranges -> ranges.size() > 1))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static boolean readsHotParts(StageDecision stage, BatchDescription batch) {
+    HotKeyRole role = requireNonNull(stage.plan().hotKeys());
+    return batch.ranges().keySet().stream()
+        .flatMap(view -> role.findGroup(view).stream())
+        .anyMatch(group -> group.selection() == HotKeyRole.Selection.HOT);
   }
 
   @Test
