@@ -1,6 +1,6 @@
 # A filter on a key of DISTINCT ON runs after the select list
 
-**Open.** **Found by** an independent tester (a model) of the query fixes. [An earlier fix](filter-below-distinct-on.md) caused it.
+**Partly fixed.** **Found by** an independent tester (a model) of the query fixes. [An earlier fix](filter-below-distinct-on.md) caused it.
 
 **Symptoms.** `FROM (SELECT DISTINCT ON (kind) kind, val::INT FROM t) WHERE kind = 'size'` fails on the cast of an excluded row.
 A local lookup of one key among 4 million wide rows took 40 s instead of 1 s.
@@ -22,5 +22,9 @@ A third tester (a model) found two more regressions, so it was removed too.
 Moving `OFFSET 0` to the reader does not serve local queries, whose guard for aggregates adds its own.
 `OFFSET 0` stays, because wrong rows are worse than this error. The workaround is to filter inside the subquery.
 
-**Tests.** `known-issues/distinct_on_casts_filtered_rows.py` shows the cast.
-`AggregateOrderTest.distinctOnKeepsKeyFiltersAndNames`, `distinctOnFilterAffectsOnlyItsReader` and `unionByNameSortsByItsKey` have the five regressions.
+**Fix for the simplest form.** `DistinctOnKeyFilters` copies a comparison or `IN` list of a key and literals into the subquery in the reader's own `FROM`. The bound plan must show that the key has no cast,
+and the subquery must read one input without `WHERE`, window, `unnest` or subquery. So the copy fails for no row, and has no other term to reorder. The reader keeps its filter.
+A CTE, a subquery with its own `WHERE`, `BETWEEN` and a filter further above still prune nothing.
+
+**Tests.** `known-issues/distinct_on_casts_filtered_rows.py` shows the cast for a CTE.
+`AggregateOrderTest.distinctOnKeepsKeyFiltersAndNames`, `distinctOnFilterAffectsOnlyItsReader` and `unionByNameSortsByItsKey` have the five regressions, and the first also has the fixed form.

@@ -235,6 +235,9 @@ class AggregateOrderTest extends GuardedQueryTestBase {
           SELECT n FROM (SELECT DISTINCT ON (id) id, 3 - id FROM t) d(n, id) WHERE id = 1 => 2
           SELECT kind FROM (SELECT DISTINCT ON (id) 3 - id AS id, kind FROM t) WHERE id = 1 => colour
           SELECT id FROM (SELECT DISTINCT ON (val) * FROM t) WHERE kind = 'size' AND val = 12 => 1
+          SELECT n FROM (SELECT DISTINCT ON (kind) kind, val::INT AS n FROM t) WHERE kind = 'size' => 12
+          SELECT n FROM (SELECT DISTINCT ON (1) id AS k, val::INT AS n FROM t) WHERE n > 0 AND k IN (1, 3) => 12
+          SELECT id FROM (SELECT DISTINCT ON (k) k, id FROM (SELECT id, val::INT AS k FROM t WHERE kind IN (SELECT kind FROM t WHERE id = 1))) WHERE k = 12 => 1
           SELECT count(*) AS n FROM (SELECT DISTINCT ON (2) unnest({'a': id, 'j': id // 9}), id FROM t) WHERE id = 2 => 0
           SELECT id FROM (SELECT DISTINCT ON (val) val, id FROM t WHERE kind IN (SELECT kind FROM t WHERE id = 1)) WHERE val = 12 => 1
           SELECT count(*) AS n FROM (FROM (SELECT DISTINCT ON (k) k, id FROM (SELECT id // 9 AS k, id FROM t)) WHERE k = 0) WHERE id = 2 => 0

@@ -1,5 +1,6 @@
 package dev.stagewrite.sql.order;
 
+import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.rewrite.QueryEditor;
 import dev.stagewrite.sql.rewrite.RewriteRule;
@@ -13,18 +14,20 @@ import java.util.List;
 
 /** DuckDB moves an outer filter below a DISTINCT ON without ORDER BY, but not below an OFFSET. */
 public final class DistinctOnFilters {
-  /** Adds {@code OFFSET 0} to each such subquery. */
+  /** Adds {@code OFFSET 0} to each such subquery, after {@link DistinctOnKeyFilters}. */
   public static final RewriteRule RULE =
-      new RewriteRule(
-          "distinct_on_filters",
-          context ->
-              new QueryEditor(context)
-                  .rewriteMatches(
-                      Query.class,
-                      query -> selectsFirstRows(query) && !query.equals(context.getQuery()),
-                      DistinctOnFilters::blockPushdown));
+      new RewriteRule("distinct_on_filters", DistinctOnFilters::rewriteQuery);
 
   private DistinctOnFilters() {}
+
+  private static AnalysisContext rewriteQuery(AnalysisContext original) {
+    AnalysisContext context = DistinctOnKeyFilters.copyFilters(original);
+    return new QueryEditor(context)
+        .rewriteMatches(
+            Query.class,
+            query -> selectsFirstRows(query) && !query.equals(context.getQuery()),
+            DistinctOnFilters::blockPushdown);
+  }
 
   static Query blockPushdown(Query query) {
     if (query.findModifier(Modifier.Limit.class).isPresent()) {
