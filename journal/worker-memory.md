@@ -56,3 +56,5 @@ Two supervisors that relayed about 5,000 tiny batches each grew from 124 MiB, in
 | Trimming the native heap afterwards | 181 MiB |
 | A young generation of 16 MiB | 166 MiB. Not adopted: it bounds nothing, and the engine processes inherit the supervisor's options |
 | Subtracting the supervisor's measured memory from the limit | Not built: it would kill an engine process for a few MiB, and fail jobs that now finish |
+
+Any garbage has that effect. Under 10,000 requests for its metrics, an idle worker's supervisor grew from 125 to 215 MiB, with an eden space of 80 MiB; `known-issues/supervisor_exceeds_allowance.py` does the same.
