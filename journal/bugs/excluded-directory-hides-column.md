@@ -1,13 +1,31 @@
-# `SELECT *` omits a column that only excluded directories have
+# `SELECT *` omitted a column that only excluded directories have
 
-**Found by** an independent tester (a model). **Open:** no fix is possible while excluded directories stay unopened.
+**Found by** an independent tester (a model).
 
-**Symptom.** `FROM feed WHERE day = 1` lacks the column `note` of `day=2`. With a filter on a stored column, it has `note`, and only NULLs in it. No value is lost.
+**Symptom.** `FROM feed WHERE day = 1` lacked the column `note` of `day=2`. With a filter on a stored column, it had `note`, and only NULLs in it. No value was lost.
 
-**Proof.** Take two inputs with equal listings, which differ only in whether a file of `day=2` has `note`. A planner that opens no such file sees the same
-bytes for both, and so gives both the same columns. It must therefore read the footer of every excluded Parquet file, since one for each directory
-[misses later files](../directory-pruning.md), and a sample of every excluded text file.
+**Cause.** The schema came from the opened files alone. No planner can do better without reading the others: two inputs with equal listings can differ in one column of one file,
+and one file for each directory [misses later files](../directory-pruning.md). The bug was first left open for that cost, and because a damaged file of another day must not stop a load.
 
-**Why that is worse.** `DirectoryPruner` can already do it, and does when such a column could capture a name. For every star, the nightly load of one day would read the
-footers of all days, and a damaged CSV file of another day would stop it, although `docs/inputs.md` promises that it does not. An append would also add every
-column that the feed ever had. If unreadable files were skipped, the columns would depend on which files are archived, which is this bug again.
+**Fix.** `StarChecker` binds the query with one more column in the input. If that changes the result's columns, the planner reads every excluded Parquet footer, or a sample of all
+JSON files, and skips what it cannot read, for which one DuckDB has no result at all. It plans again only if there is a further column, so other feeds keep their plans, types and order.
+If the query is invalid with that column, as a positional `UNION` can be, the first plan stands. The files of a CSV input must have the same columns, so none is read.
+
+| Statement | Reads the excluded files |
+|---|---|
+| Names its columns, or has `*` only in a subquery | No |
+| An append, upsert, `INSERT` or `MERGE` into an existing table; a check | No. The table keeps its columns, and a further one would be NULL or an error |
+| `*` in a query, a new table or an overwrite | Yes |
+| `COLUMNS`, or `*` with a pattern | Yes, also for an existing table, so that a hash of all columns is the same in every statement |
+
+**Cost.** Those statements plan like one without a filter: [about 10 s](../planning-time.md) for the footers of 250,000 files, which was not measured again, or one more sample of 256 MB.
+
+**Options that were rejected, by reading.**
+
+- Opening all JSON directories, as a captured name does. The selected day would get a fraction of the sample, and a malformed row of another day would fail the job.
+- Putting the further columns last. A table that was created from a day with `a, b` would get `a, b, c`, and a positional `INSERT` of a day with `a, c, b` would swap two columns.
+  That swap existed already for a table that was created without a filter. Such an `INSERT` now fails its first planning pass, and gets the order of the whole input or is refused.
+
+A struct's fields still come from the opened files, like every other type.
+
+**Test.** `DirectoryPruningTest.starHasColumnsOfExcludedFilesInInputOrder` and `InferredTypeTest.insertOfStarAssignsColumnsOfEveryDirectoryAlike`.

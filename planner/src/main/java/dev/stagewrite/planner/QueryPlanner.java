@@ -254,6 +254,7 @@ public final class QueryPlanner {
         request.inputs(),
         request.inputVersions(),
         query.outline(),
+        query.definesColumns(),
         inputs ->
             EmptyColumnTypes.planWithFallback(
                 identity,

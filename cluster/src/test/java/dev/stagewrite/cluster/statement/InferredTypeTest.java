@@ -167,6 +167,26 @@ class InferredTypeTest extends AssignmentTestBase {
   }
 
   @Test
+  void insertOfStarAssignsColumnsOfEveryDirectoryAlike() throws IOException {
+    Path feed = Files.createTempDirectory(directory, "feed");
+    List<String> rows =
+        List.of("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}", "{\"a\": ");
+    for (int day = 0; day < rows.size(); day++) {
+      Files.writeString(
+          Files.createDirectory(feed.resolve("day=" + day)).resolve("0.jsonl"), rows.get(day));
+    }
+    inputs = Map.of("feed", List.of(Location.of(feed)));
+
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.t AS FROM feed WHERE day = 0;
+                INSERT INTO ns.t FROM feed WHERE day = 1;
+                SELECT a, b, c FROM ns.t ORDER BY day"""))
+        .isEqualTo("[[1, 2, null], [1, 2, 3]]");
+  }
+
+  @Test
   void emptyColumnKeepsTypeOfTableAfterDelete() throws IOException {
     String sql = "CREATE OR REPLACE TABLE ns.t AS SELECT id, due_on + 30 AS remind_on FROM feed;";
     writeFeed("csv", "id,due_on\n1,2027-01-05\n2,2027-01-06\n");

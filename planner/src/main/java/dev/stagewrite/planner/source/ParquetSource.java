@@ -20,6 +20,7 @@ import dev.stagewrite.planner.source.FooterSummarizer.DescribedFile;
 import dev.stagewrite.planner.source.FooterSummarizer.FileSchema;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -95,10 +96,9 @@ public final class ParquetSource implements InputSource {
       files.removeIf(file -> file.rowCount() == 0);
     }
     List<MergedSchema.StoredColumn> storedColumns = listStoredColumns(allFiles);
-    addCompatibleColumns(
-        new FooterSummarizer(environment).describeReadableFiles(schemaObjects),
-        directories,
-        storedColumns);
+    if (!schemaObjects.isEmpty()) {
+      addOtherColumns(objects, schemaObjects, directories, storedColumns);
+    }
     schema =
         new MergedSchema(
             name, storedColumns, options.keepsNanoseconds(), summarizer.getSubmicrosecondNames());
@@ -171,6 +171,50 @@ public final class ParquetSource implements InputSource {
         .reduce(NO_VALUES, ValueRange::mergeWith);
   }
 
+  /**
+   * Adds the columns of the files that are not among {@code objects}. If one has a new name, all
+   * columns get the order that they have in {@code allObjects}.
+   */
+  private void addOtherColumns(
+      List<ObjectInfo> objects,
+      List<ObjectInfo> allObjects,
+      DirectoryColumns directories,
+      List<MergedSchema.StoredColumn> storedColumns) {
+    Set<ObjectInfo> opened = new HashSet<>(objects);
+    List<DescribedFile> otherFiles =
+        new FooterSummarizer(environment)
+            .describeReadableFiles(
+                allObjects.stream().filter(object -> !opened.contains(object)).toList());
+    long nameCount = countNames(storedColumns);
+    addCompatibleColumns(otherFiles, directories, storedColumns);
+    if (countNames(storedColumns) > nameCount) {
+      Map<Location, FileSchema> schemasByFile = new HashMap<>();
+      Stream.concat(files.stream(), otherFiles.stream())
+          .filter(file -> file.rowCount() > 0)
+          .forEach(file -> schemasByFile.put(file.file().location(), file.schema()));
+      Set<FileSchema> visitedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
+      Map<String, Integer> indexesByName = new HashMap<>();
+      allObjects.stream()
+          .flatMap(object -> Stream.ofNullable(schemasByFile.get(object.location())))
+          .filter(visitedSchemas::add)
+          .flatMap(fileSchema -> fileSchema.fields().stream())
+          .forEach(
+              field ->
+                  indexesByName.putIfAbsent(SqlTypes.foldName(field.name()), indexesByName.size()));
+      storedColumns.sort(
+          Comparator.comparing(
+              stored -> indexesByName.getOrDefault(foldName(stored), indexesByName.size())));
+    }
+  }
+
+  private static long countNames(List<MergedSchema.StoredColumn> storedColumns) {
+    return storedColumns.stream().map(ParquetSource::foldName).distinct().count();
+  }
+
+  private static String foldName(MergedSchema.StoredColumn stored) {
+    return SqlTypes.foldName(stored.node().name());
+  }
+
   /** Adds those columns of {@code otherFiles} that conflict with none of {@code storedColumns}. */
   private static void addCompatibleColumns(
       List<DescribedFile> otherFiles,
@@ -191,9 +235,14 @@ public final class ParquetSource implements InputSource {
             .map(MergedSchema.StoredColumn::node)
             .filter(tryMerge)
             .collect(Collectors.toCollection(HashSet::new));
-    for (DescribedFile file : otherFiles) {
+    // As among the opened files, one without rows supplies only a column that nothing else does.
+    for (DescribedFile file :
+        otherFiles.stream().sorted(Comparator.comparing(other -> other.rowCount() == 0)).toList()) {
       for (FieldNode field : file.schema().fields()) {
         if (knownFields.add(field)
+            && (file.rowCount() > 0
+                || !(field.name().equals(WriterMetadata.UNNAMED_INDEX_NAME)
+                    || types.containsKey(SqlTypes.foldName(field.name()))))
             && field.findProblem().isEmpty()
             && directories.getColumns().stream()
                 .noneMatch(column -> SqlTypes.isSameName(column.name(), field.name()))

@@ -60,6 +60,7 @@ public final class TextSource implements InputSource {
   /**
    * Samples {@code objects}.
    *
+   * @param schemaObjects see {@link FileSources.Opener}
    * @param timeZone that of {@code TIMESTAMPTZ} values without an offset
    */
   TextSource(
@@ -68,11 +69,18 @@ public final class TextSource implements InputSource {
       List<Location> locations,
       DirectoryColumns directories,
       List<ObjectInfo> objects,
+      List<ObjectInfo> schemaObjects,
       String timeZone) {
     this.options = options;
     excludedFileCount = directories.countFiles() - objects.size();
     List<InputFile> plainFiles = objects.stream().map(file -> toInputFile(file, options)).toList();
-    schema = TextSchema.inferSchema(environment, options, plainFiles);
+    schema =
+        TextSchema.inferSchema(environment, options, plainFiles)
+            .addOtherColumns(
+                environment,
+                options,
+                schemaObjects.stream().map(file -> toInputFile(file, options)).toList(),
+                directories.getColumns());
     // No query reads an ambiguous column, so none of its values makes a row malformed.
     List<Column> checkedColumns =
         schema.columns().stream()

@@ -18,6 +18,7 @@ import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.Statement;
 import dev.stagewrite.sql.statement.StatementParser;
 import dev.stagewrite.sql.statement.TokenReader;
+import dev.stagewrite.sql.syntax.SqlExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,15 +102,36 @@ final class InsertQuery {
 
   /** Returns the query whose result the job writes. */
   SelectStatement assignColumns(Map<String, InputSource> sources) {
+    boolean hasExcludedFiles =
+        sources.values().stream().anyMatch(source -> source.countExcludedFiles() > 0);
     return SelectStatement.parse(
         engine,
         AnalysisContext.useEmptyTables(
-            engine, statement.sql(), TextRetyper.listSchemas(sources), this::formatSelect));
+            engine,
+            statement.sql(),
+            TextRetyper.listSchemas(sources),
+            context -> formatSelect(context, hasExcludedFiles)));
   }
 
-  private String formatSelect(AnalysisContext context) {
+  /**
+   * The order of a star's columns is that of the opened files, which can change with the filter.
+   */
+  private void checkStarOrder(List<Column> results, List<Column> targets) {
+    List<String> resultNames = results.stream().map(Column::name).map(SqlTypes::foldName).toList();
+    List<String> targetNames = targets.stream().map(Column::name).map(SqlTypes::foldName).toList();
+    if (resultNames.containsAll(targetNames) && !resultNames.equals(targetNames)) {
+      throw StagewriteException.ofInvalidInput(
+          "INSERT is ambiguous: the selected directories give its query the columns %s, which table %s has in the order %s. Write INSERT ... BY NAME, or name the columns in place of the star",
+          resultNames, insert.table(), targetNames);
+    }
+  }
+
+  private String formatSelect(AnalysisContext context, boolean hasExcludedFiles) {
     List<Column> results = RewritePipeline.describeQuery(context);
     List<Column> targets = findTargets(results);
+    if (hasExcludedFiles && !context.findNodes(SqlExpression.Star.class).isEmpty()) {
+      checkStarOrder(results, targets);
+    }
     String sql = statement.sql();
     if (valueList != null) {
       Map<Assignment, String> values = valueList.toAssignments().convertValues(context);

@@ -75,11 +75,21 @@ final class JsonShape {
     column = parent == null || depth == 1 ? this : parent.column;
   }
 
-  static TextSchema inferSchema(TextOptions options, TextSampler sampler) {
+  /** {@code skipsFailures} omits the parts that are damaged or archived. */
+  static TextSchema inferSchema(TextOptions options, TextSampler sampler, boolean skipsFailures) {
     JsonShape rows = new JsonShape(null);
     sampler
         .readParts(sampler.listParts(), file -> samplePart(sampler, file))
-        .forEachRemaining(part -> rows.addShape(part.get()));
+        .forEachRemaining(
+            part -> {
+              try {
+                rows.addShape(part.get());
+              } catch (StagewriteException e) {
+                if (!skipsFailures || !e.getCode().isConclusive()) {
+                  throw e;
+                }
+              }
+            });
     // A row that spells a declared key in another case is malformed, and its reader reports it.
     List<String> declaredNames = options.listDeclaredColumns();
     rows.fields

@@ -2,9 +2,11 @@ package dev.stagewrite.planner.source.text;
 
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Column;
+import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.TextOptions;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -59,7 +61,37 @@ public record TextSchema(
     TextSampler sampler = new TextSampler(environment, options, files);
     return switch (options.kind()) {
       case CSV -> new CsvSchemaBuilder(options).buildSchema(sampler);
-      case JSON -> JsonShape.inferSchema(options, sampler);
+      case JSON -> JsonShape.inferSchema(options, sampler, /* skipsFailures= */ false);
     };
+  }
+
+  /**
+   * Returns this JSON schema with the further keys in a sample of the readable {@code allFiles},
+   * except {@code directoryColumns}. If there is one, all columns get the order of that sample.
+   */
+  public TextSchema addOtherColumns(
+      Environment environment,
+      TextOptions options,
+      List<InputFile> allFiles,
+      List<Column> directoryColumns) {
+    if (allFiles.isEmpty() || options.kind() != TextFormat.Kind.JSON) {
+      return this;
+    }
+    TextSampler sampler = new TextSampler(environment, options, allFiles);
+    Map<String, Column> columnsByName = new LinkedHashMap<>();
+    JsonShape.inferSchema(options, sampler, /* skipsFailures= */ true)
+        .columns()
+        .forEach(column -> columnsByName.put(SqlTypes.foldName(column.name()), column));
+    directoryColumns.forEach(column -> columnsByName.remove(SqlTypes.foldName(column.name())));
+    columns.forEach(column -> columnsByName.put(SqlTypes.foldName(column.name()), column));
+    return columnsByName.size() == columns.size()
+        ? this
+        : new TextSchema(
+            List.copyOf(columnsByName.values()),
+            ambiguities,
+            dialects,
+            textReasons,
+            traits,
+            header);
   }
 }
