@@ -1,6 +1,6 @@
 # A cast to text prints the inferred number
 
-**Found by** an independent tester (a model). **Open** for a concatenation, and for a statement that also uses the column as a number.
+**Found by** an independent tester (a model). **Open** for text that is only written or is hashed, and for a statement that also computes with the number.
 
 **Symptom.** `code::VARCHAR` of the CSV cells `8471.3` and `8471.41` gives `8471.30`. The scale depends on the other cells, so a second tester's `MERGE` on that
 text stored the key `8471.3` on one night, and a duplicate `8471.30` on the next.
@@ -29,3 +29,17 @@ untyped NULLs for the inferred numbers, which shows those that lie beside text, 
 
 An independent tester (a model) found that the check also failed `code::VARCHAR <> ''` and `nullif(code::VARCHAR, '')::DOUBLE`. A constant without digits equals no spelling of a number,
 so such a comparison does not count (`InferredTypeTest.comparisonWithTextWithoutDigitsNeedsNoExactSpelling`).
+
+**Compared concatenations.** `MERGE ... ON t.key = 'x' || code` still inserted a key twice, and `SELECT f.* FROM feed f JOIN tariffs t ON t.code = f.code::VARCHAR` lost a match, because it also
+returned the number. Text that is tested for equality is a key, so `OriginTracer` now follows it through `||`, `concat` and `concat_ws`, and returning or grouping the number no longer exempts it.
+A key with an amount that is stored in a number column still loads (`mergesOnKeyWithAmountThatIsStoredAsNumber`). The cost is a refusal of such keys when their scales vary, and the check of each value.
+
+**Why the rest stays.** `md5(concat(id, amount))` and `'EUR ' || amount` of `12.5` beside `7.25` have the same statement and the same bytes as the code that is respelled. There are three outcomes:
+
+| Outcome | Effect on such a feed |
+|---|---|
+| Refuse | It stops. That was built and undone, as described above |
+| Print `12.5`, by reading the column twice or by removing the zeros again | Every hash and key that release 0.4.0 stored from `12.50` changes, so the first `MERGE` after the upgrade silently inserts those rows again |
+| Print `12.50` | The text changes only on a night whose largest scale differs |
+
+The second outcome causes the duplicate in every such feed to prevent it in a few, and nothing in a table records which spelling its keys have. So the third stays, and a declared type removes the dependence.

@@ -24,6 +24,10 @@ class InferredTypeTest extends AssignmentTestBase {
         "INSERT INTO ns.t SELECT code::VARCHAR FROM feed; FROM ns.t",
         "MERGE INTO ns.t USING feed ON t.code = feed.code::VARCHAR WHEN NOT MATCHED THEN INSERT VALUES (feed.code::VARCHAR); FROM ns.t",
         "SELECT '8471.3' FROM feed WHERE code::VARCHAR = '8471.3'",
+        "SELECT '8471.3' FROM feed WHERE 'x' || code = 'x8471.3'",
+        "SELECT code FROM (SELECT *, concat_ws('-', id, code) AS k FROM feed) JOIN (SELECT '1-8471.3' AS k) USING (k)",
+        "SELECT code FROM feed WHERE code::VARCHAR IN (SELECT '8471.3')",
+        "MERGE INTO ns.t USING feed ON 'x' || t.code = 'x' || feed.code::VARCHAR WHEN NOT MATCHED THEN INSERT VALUES ('' || feed.code); FROM ns.t",
         "SELECT code::VARCHAR FROM feed"
       })
   void textOfCodeDoesNotDependOnOtherCells(String sql) throws IOException {
@@ -42,6 +46,7 @@ class InferredTypeTest extends AssignmentTestBase {
   @ValueSource(
       strings = {
         "SELECT count(*) FROM feed WHERE code::VARCHAR <> ''",
+        "SELECT count(*) FROM feed WHERE concat(id, code) <> ''",
         "SELECT count(*) FROM feed WHERE code::VARCHAR NOT IN ('', 'N/A')",
         "SELECT count(nullif(code::VARCHAR, '')::DOUBLE) FROM feed"
       })
@@ -49,6 +54,31 @@ class InferredTypeTest extends AssignmentTestBase {
     writeFeed("csv", "id,code\n1,8471.3\n2,8471.41\n");
 
     assertThat(run(sql)).isEqualTo("[[2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"concat_ws('|', feed.id, feed.amount)", "md5(feed.id || '|' || feed.amount)"})
+  void mergesOnKeyWithAmountThatIsStoredAsNumber(String key) throws IOException {
+    writeFeed("csv", "id,amount\n1,12.5\n2,7.25\n");
+    String merge =
+        "MERGE INTO ns.t USING feed ON k = %1$s WHEN NOT MATCHED THEN INSERT VALUES (%1$s, feed.amount);"
+            .formatted(key);
+    run("CREATE TABLE ns.t (k VARCHAR, amount DECIMAL(9, 2))");
+
+    assertThat(run(merge + merge + "SELECT sum(amount) FROM ns.t")).isEqualTo("[[19.75]]");
+  }
+
+  @Test
+  void listBesideConstantNumberKeepsItsTypeOrNamesOption() throws IOException {
+    String sql =
+        "INSERT INTO ns.t SELECT code, flatten([prices, [0.75]]) FROM feed; SELECT code, labels::VARCHAR FROM ns.t";
+    run("CREATE TABLE ns.t (code VARCHAR, labels VARCHAR[])");
+
+    writeFeed("jsonl", "{\"code\": 12E3, \"prices\": [1.5, 2.25]}\n");
+    assertThatThrownBy(() -> run(sql)).hasMessageContaining("feed.type.prices=VARCHAR[]");
+    writeFeed("jsonl", "{\"code\": 12E3, \"prices\": [1.50, 2.25]}\n");
+    assertThat(run(sql)).isEqualTo("[[12E3, [1.50, 2.25, 0.75]]]");
   }
 
   @Test
@@ -170,7 +200,7 @@ class InferredTypeTest extends AssignmentTestBase {
   void insertOfStarAssignsColumnsOfEveryDirectoryAlike() throws IOException {
     Path feed = Files.createTempDirectory(directory, "feed");
     List<String> rows =
-        List.of("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}", "{\"a\": ");
+        List.of("{\"a\": 1, \"b\": 2, \"d\": 4}", "{\"a\": 1, \"c\": 3, \"b\": 2}", "{\"a\": ");
     for (int day = 0; day < rows.size(); day++) {
       Files.writeString(
           Files.createDirectory(feed.resolve("day=" + day)).resolve("0.jsonl"), rows.get(day));
@@ -184,6 +214,9 @@ class InferredTypeTest extends AssignmentTestBase {
                 INSERT INTO ns.t FROM feed WHERE day = 1;
                 SELECT a, b, c FROM ns.t ORDER BY day"""))
         .isEqualTo("[[1, 2, null], [1, 2, 3]]");
+    run("CREATE TABLE ns.u AS SELECT a, b, c, day FROM ns.t");
+    assertThatThrownBy(() -> run("INSERT INTO ns.u FROM feed WHERE day = 1"))
+        .hasMessageContaining("BY NAME");
   }
 
   @Test

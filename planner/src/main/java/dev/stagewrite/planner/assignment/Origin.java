@@ -26,6 +26,8 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
     RECAST,
     /** The text to which the query casts a stored value. It counts as computed. */
     FORMATTED,
+    /** A concatenation with the text of a stored value that is no text. It counts as computed. */
+    CONCATENATED,
     LITERAL,
     COMPUTED
   }
@@ -55,6 +57,18 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
   Origin formatAsText() {
     return kind == Kind.STORED && position.isEmpty()
         ? new Origin(Kind.FORMATTED, path, position, /* isText= */ true)
+        : of(Kind.COMPUTED, /* isText= */ true);
+  }
+
+  boolean hasFormattedText() {
+    return kind == Kind.FORMATTED || kind == Kind.CONCATENATED;
+  }
+
+  /** Returns the origin of a concatenation of the value, which casts it if {@code isCast}. */
+  Origin concatenateText(boolean isCast) {
+    Origin text = isCast && !isText ? formatAsText() : this;
+    return text.hasFormattedText() && position.isEmpty()
+        ? new Origin(Kind.CONCATENATED, path, position, /* isText= */ true)
         : of(Kind.COMPUTED, /* isText= */ true);
   }
 

@@ -21,18 +21,6 @@ import java.util.stream.Stream;
 
 /** Finds, in a query's bound plan, the stored values that it passes on, and how it uses them. */
 final class OriginTracer {
-  /** These return a value of their first operand. */
-  private static final String SELECTING_FUNCTIONS =
-      "first|last|any_value|arbitrary|arg_?(min|max)(_null.*)?|(min|max)_by|(first|last|nth)_value|lag|lead";
-
-  /** These select by an order or an equality of their operand's values. */
-  private static final String COMPARING_AGGREGATES = "min|max|mode";
-
-  private static final String MAPPING_FUNCTIONS = "((list|array)_)?(transform|apply)";
-  private static final String FILTERING_FUNCTIONS = "((list|array)_)?filter";
-
-  private static final String EQUALITY_FUNCTIONS = "=|==|!=|<>|(?i)IS.(NOT.)?DISTINCT.FROM";
-
   /**
    * The start of the JSON path to which DuckDB binds {@code a.b}, {@code a['b']} or {@code a[1]}.
    */
@@ -274,7 +262,7 @@ final class OriginTracer {
       addOperands(aggregate.orderKeys(), row);
       traceExpressions(aggregate.filters(), row);
     }
-    if (node.isCall(MAPPING_FUNCTIONS + "|" + FILTERING_FUNCTIONS)
+    if (node.isCall(TracedFunctions.MAPPING_OR_FILTERING)
         && node.getOperand(1).isConstruct("LAMBDA")
         && !node.getOperand(0).type().children().isEmpty()) {
       return traceLambdaCall(node, row);
@@ -323,7 +311,7 @@ final class OriginTracer {
       frame.add(0, Set.of(Origin.of(Origin.Kind.COMPUTED, /* isText= */ false)));
     }
     Set<Origin> values = traceExpression(body, frame);
-    if (call.isCall(MAPPING_FUNCTIONS)) {
+    if (call.isCall(TracedFunctions.MAPPING)) {
       return nestInField(values, Origin.ELEMENT);
     }
     operandOrigins.addAll(values);
@@ -362,20 +350,16 @@ final class OriginTracer {
     }
     boolean isSelection =
         call.isCall("((list|array)_)?aggr(egate)?")
-            && call.getOperand(1)
-                .getConstantText()
-                .matches(SELECTING_FUNCTIONS + "|" + COMPARING_AGGREGATES);
+            && call.getOperand(1).getConstantText().matches(TracedFunctions.SELECTING_OR_COMPARING);
     boolean isSorted = call.isCall("(list|array)_((reverse_)?sort|distinct|intersect)");
-    if (!isSelection
-        && !isSorted
-        && !call.isCall(
-            "(list|array)_(slice|select|where|resize)|flatten|map_(values|extract)|element_at|len|(array_)?length")) {
+    if (!isSelection && !isSorted && !call.isCall(TracedFunctions.ELEMENT_PRESERVING)) {
       return Optional.empty();
     }
     Set<Origin> elements = extractElement(operands.get(0), type);
     operands.stream().skip(1).forEach(operandOrigins::addAll);
     if (isSorted
-        || (isSelection && call.getOperand(1).getConstantText().matches(COMPARING_AGGREGATES))) {
+        || (isSelection
+            && call.getOperand(1).getConstantText().matches(TracedFunctions.COMPARING))) {
       operandOrigins.addAll(elements);
     }
     if (isSelection || call.isCall("flatten")) {
@@ -480,14 +464,13 @@ final class OriginTracer {
     if (node.isConstruct("CASE_EXPR") || node.isConstruct("OPERATOR_COALESCE")) {
       return traceChoice(node, operands);
     }
-    if (node.isCall(SELECTING_FUNCTIONS + "|" + COMPARING_AGGREGATES) && !operands.isEmpty()) {
+    if (node.isCall(TracedFunctions.SELECTING_OR_COMPARING) && !operands.isEmpty()) {
       operands.stream()
-          .skip(node.isCall(COMPARING_AGGREGATES) ? 0 : 1)
+          .skip(node.isCall(TracedFunctions.COMPARING) ? 0 : 1)
           .forEach(operandOrigins::addAll);
       return operands.get(0);
     }
-    if (node.isConstruct("BOUND_UNNEST")
-        || node.isCall("struct_extract(_at)?|(list|array)_(extract|element)|map_extract_value")) {
+    if (node.isConstruct("BOUND_UNNEST") || node.isCall(TracedFunctions.EXTRACTING)) {
       Optional<String> name = findExtractedName(node);
       if (name.isPresent()) {
         operands.stream().skip(1).forEach(operandOrigins::addAll);
@@ -507,24 +490,29 @@ final class OriginTracer {
       }
       return origins;
     }
-    if (node.isCall(EQUALITY_FUNCTIONS)
+    if (node.isCall(TracedFunctions.EQUALITY)
         || node.isConstruct("COMPARE_IN")
         || node.isConstruct("COMPARE_NOT_IN")) {
       boolean dependsOnDigits =
           node.operands().stream().filter(OriginTracer::mayHaveDigits).count() > 1;
       equatedOrigins.add(
           compareValues(operands).stream()
-              .filter(origin -> dependsOnDigits || origin.kind() != Origin.Kind.FORMATTED)
+              .filter(origin -> dependsOnDigits || !origin.hasFormattedText())
               .collect(Collectors.toSet()));
     } else if (node.isCall("count")) {
       operands.forEach(textOperandOrigins::addAll);
     } else if (node.isConstruct("OPERATOR_IS_NULL") || node.isConstruct("OPERATOR_IS_NOT_NULL")) {
       operands.forEach(nullTestedOrigins::addAll);
     } else {
+      Set<Origin> origins = new HashSet<>(describeComputed(node));
       for (int index = 0; index < operands.size(); index++) {
         boolean isFormatted = !node.form().name().isEmpty() && isTextCast(node.getOperand(index));
         (isFormatted ? formattedOrigins : operandOrigins).addAll(operands.get(index));
+        if (node.isCall(TracedFunctions.CONCATENATING) && node.type().isText()) {
+          operands.get(index).forEach(origin -> origins.add(origin.concatenateText(isFormatted)));
+        }
       }
+      return origins;
     }
     return describeComputed(node);
   }

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps an inferred type from changing text. A column or field of a CSV or JSON input that a
@@ -142,6 +143,12 @@ public final class TextRetyper {
       TextRetyper retyper = new TextRetyper(sources, checksTextCasts);
       try {
         isChanged = retyper.analyzeStatement(engine, binder);
+        List<List<String>> unboundPaths = retyper.listUnboundPaths(engine, binder);
+        if (!unboundPaths.isEmpty()) {
+          retyper = new TextRetyper(sources, checksTextCasts);
+          retyper.typedPaths.addAll(unboundPaths);
+          isChanged = retyper.analyzeStatement(engine, binder);
+        }
       } catch (StagewriteException e) {
         if (e.getCode() != ErrorCode.INVALID_INPUT) {
           throw e;
@@ -171,10 +178,56 @@ public final class TextRetyper {
     }
   }
 
+  /**
+   * Returns the values with whose new types the statement does not bind, as in a list beside a
+   * constant number. It returns all new types if no single one is the cause.
+   */
+  private List<List<String>> listUnboundPaths(
+      Engine engine, Function<AnalysisContext, Probe> binder) {
+    if (newTypes.isEmpty() || canBind(engine, binder, newTypes)) {
+      return List.of();
+    }
+    List<List<String>> paths =
+        newTypes.keySet().stream()
+            .filter(
+                path -> {
+                  Map<List<String>, SqlType> otherTypes = new HashMap<>(newTypes);
+                  otherTypes.remove(path);
+                  return canBind(engine, binder, otherTypes);
+                })
+            .toList();
+    return paths.isEmpty() ? List.copyOf(newTypes.keySet()) : paths;
+  }
+
+  /** A number beside text counts as bound, because the next pass reads it as text. */
+  private boolean canBind(
+      Engine engine, Function<AnalysisContext, Probe> binder, Map<List<String>, SqlType> types) {
+    try {
+      AnalysisContext.useEmptyTables(
+              engine,
+              "",
+              mapSchemas((path, type) -> replaceTypes(types, path, type)),
+              context -> binder.apply(context).query().getPlan())
+          .requireValid();
+      return true;
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return TextSource.isTextMismatch(e);
+    }
+  }
+
   /** Binds the statement with the types that {@code typeMapper} gives the inferred columns. */
   private boolean analyzeProbe(
       Engine engine,
       Function<AnalysisContext, Probe> binder,
+      BiFunction<List<String>, SqlType, SqlType> typeMapper) {
+    return AnalysisContext.useEmptyTables(
+        engine, "", mapSchemas(typeMapper), context -> findNewTypes(binder.apply(context)));
+  }
+
+  private Map<String, List<Column>> mapSchemas(
       BiFunction<List<String>, SqlType, SqlType> typeMapper) {
     Map<String, List<Column>> schemas = listSchemas(sources);
     sources.forEach(
@@ -196,8 +249,7 @@ public final class TextRetyper {
                     .toList());
           }
         });
-    return AnalysisContext.useEmptyTables(
-        engine, "", schemas, context -> findNewTypes(binder.apply(context)));
+    return schemas;
   }
 
   private static SqlType eraseNumberTypes(SqlType type) {
@@ -222,8 +274,7 @@ public final class TextRetyper {
     }
     Set<List<String>> unparsedPaths = new HashSet<>(nonJsonPaths);
     addPaths(tracer.getNullTestedOrigins(), unparsedPaths);
-    // The values whose text is stored, returned or compared by itself.
-    Set<Origin> keyOrigins = new HashSet<>();
+    Set<Origin> outputOrigins = new HashSet<>();
     for (int index = 0; index < tracer.getResultCount(); index++) {
       for (Origin origin : tracer.getResultOrigins(index)) {
         Optional<SqlType> target =
@@ -240,7 +291,7 @@ public final class TextRetyper {
                 ? parsedPaths
                 : unparsedPaths);
         if (target.filter(TextRetyper::isNumber).isEmpty()) {
-          keyOrigins.add(origin);
+          outputOrigins.add(origin);
         }
         if (target.isEmpty()) {
           addPaths(Set.of(origin), resultPaths);
@@ -265,14 +316,19 @@ public final class TextRetyper {
     Set<List<String>> joinedPaths = new HashSet<>();
     for (Set<Origin> origins : tracer.getEquatedOrigins()) {
       addPaths(origins, nonJsonPaths);
-      keyOrigins.addAll(origins);
       origins.stream()
           .collect(Collectors.groupingBy(Origin::position, Collectors.toSet()))
           .values()
           .forEach(operands -> addEquality(operands, joinedPaths));
     }
-    keyOrigins.stream()
-        .filter(origin -> origin.kind() == Origin.Kind.FORMATTED)
+    // Text that is compared is a key. Text that is only written may be the label of an amount.
+    Stream.concat(
+            tracer.getEquatedOrigins().stream()
+                .flatMap(Set::stream)
+                .filter(Origin::hasFormattedText),
+            outputOrigins.stream()
+                .filter(origin -> origin.kind() == Origin.Kind.FORMATTED)
+                .filter(origin -> !overlapsAny(origin.path(), nonJsonPaths)))
         .map(Origin::path)
         .filter(this::isCode)
         .forEach(canonicalPaths::add);
@@ -299,13 +355,12 @@ public final class TextRetyper {
 
   /**
    * Returns whether the value at {@code path}, which is cast to text, is an inferred number that
-   * the statement neither uses nor keeps as a number. Its text must then not depend on the other
-   * values of its column.
+   * the statement neither computes with nor assigns to a number. Its text must then not depend on
+   * the other values of its column.
    */
   private boolean isCode(List<String> path) {
     return checksTextCasts
         && !overlapsAny(path, typedPaths)
-        && !overlapsAny(path, nonJsonPaths)
         && findInferredType(path)
             .filter(
                 type -> type.isInteger() ? hasTrait(path, Trait.CANONICAL_TEXT) : isNumber(type))
@@ -519,7 +574,12 @@ public final class TextRetyper {
   }
 
   private SqlType replaceTypes(List<String> path, SqlType type) {
-    SqlType replacement = newTypes.get(path);
+    return replaceTypes(newTypes, path, type);
+  }
+
+  private static SqlType replaceTypes(
+      Map<List<String>, SqlType> types, List<String> path, SqlType type) {
+    SqlType replacement = types.get(path);
     return replacement != null
         ? replacement
         : type.withChildren(
@@ -528,7 +588,7 @@ public final class TextRetyper {
                     child ->
                         new SqlType.Field(
                             child.name(),
-                            replaceTypes(getChildPath(path, type, child), child.type())))
+                            replaceTypes(types, getChildPath(path, type, child), child.type())))
                 .toList());
   }
 }
