@@ -70,6 +70,15 @@ class InferredTypeTest extends AssignmentTestBase {
   }
 
   @Test
+  void comparedConcatenationDoesNotRespellAssignedText() throws IOException {
+    writeFeed("csv", "id;code\n1;12,50\n2;7,25\n");
+    run("CREATE TABLE ns.t (code VARCHAR)");
+
+    assertThatThrownBy(() -> run("INSERT INTO ns.t SELECT code FROM feed WHERE id || code <> '1'"))
+        .hasMessageContaining("also uses its inferred type");
+  }
+
+  @Test
   void listBesideConstantNumberKeepsItsTypeOrNamesOption() throws IOException {
     String sql =
         "INSERT INTO ns.t SELECT code, flatten([prices, [0.75]]) FROM feed; SELECT code, labels::VARCHAR FROM ns.t";

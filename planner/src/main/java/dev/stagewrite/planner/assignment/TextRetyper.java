@@ -325,7 +325,8 @@ public final class TextRetyper {
     Stream.concat(
             tracer.getEquatedOrigins().stream()
                 .flatMap(Set::stream)
-                .filter(Origin::hasFormattedText),
+                .filter(Origin::hasFormattedText)
+                .filter(origin -> !newTypes.containsKey(origin.path())),
             outputOrigins.stream()
                 .filter(origin -> origin.kind() == Origin.Kind.FORMATTED)
                 .filter(origin -> !overlapsAny(origin.path(), nonJsonPaths)))
