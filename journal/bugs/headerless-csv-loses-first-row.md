@@ -13,3 +13,6 @@ Rules that look at the words [were tried](../csv-inputs.md#a-headerless-file-of-
 **An existing table.** The proof does not cover it: a second tester lost the same row in `CREATE OR REPLACE TABLE u AS FROM feed`, where `u` had the columns `carrier` and `amount`.
 That is now refused if the result has as many columns as the table, and no cell of the first row names one of them. A real header that renames every column needs `header=true`.
 With another number of columns, the table is no evidence about the file, and the row is still taken for a header. Test: `TableTypesTest.refusesFirstRowThatWouldRenameEveryColumn`.
+
+**Other evidence, by reading.** Several files with different first rows are already refused, because all files must have the same columns. A first row whose word recurs below it is
+refused too (`CsvColumn.mayHaveValueAsName`). What remains is one first row of unique words, which is what every header is.
