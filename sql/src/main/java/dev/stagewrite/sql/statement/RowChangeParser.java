@@ -142,15 +142,22 @@ record RowChangeParser(ClauseParser parser, List<Cte> ctes) {
     return reader.readParentheses().readElements().stream().map(parser::parseExpression).toList();
   }
 
+  /** {@code (x) = ROW(1)} assigns the row's field, and {@code x = ROW(1)} the row itself. */
+  private static List<SqlExpression> listValues(SqlExpression value, boolean isList) {
+    return isList && value instanceof SqlExpression.Call row && row.isCall("row")
+        ? row.listOperands()
+        : List.of(value);
+  }
+
   private RowChange.Update parseAssignments(TokenReader reader) {
     List<Item> assignments = new ArrayList<>();
     for (TokenReader assignment : reader.readElements()) {
-      List<String> columns =
-          assignment.isAt("(") ? assignment.readNameList() : List.of(assignment.readName());
+      boolean isList = assignment.isAt("(");
+      List<String> columns = isList ? assignment.readNameList() : List.of(assignment.readName());
       assignment.requirePhrase("=");
       List<SqlExpression> values =
           columns.size() == 1
-              ? List.of(parser.parseExpression(assignment))
+              ? listValues(parser.parseExpression(assignment), isList)
               : parseValues(assignment);
       assignment.requireEnd();
       if (values.size() != columns.size()) {

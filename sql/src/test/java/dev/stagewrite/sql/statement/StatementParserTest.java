@@ -120,6 +120,21 @@ class StatementParserTest {
                 new RowChange.Fail(parseExpression("'missing'"))));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "(x) = ROW(1) | 1",
+        "(x) = (1) | 1",
+        "(x) = ROW(ROW(1)) | ROW(1)",
+        "x = ROW(1) | ROW(1)"
+      })
+  void unpacksRowOnlyForListOfColumns(String assignment, String expectedValue) {
+    assertThat(
+            parseChange("UPDATE a SET " + assignment).clauses().get(0).action().listExpressions())
+        .containsExactly(parseExpression(expectedValue));
+  }
+
   @Test
   void givesUpdateAndDeleteTheFormOfMerge() {
     RowChange update =
