@@ -1,10 +1,12 @@
 package dev.stagewrite.cluster.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table, view, macro or statement's source keeps its names in the scope where it is used. */
 class NameScopeTest extends StatementTestBase {
@@ -27,6 +29,8 @@ class NameScopeTest extends StatementTestBase {
         CREATE MACRO choose_variant() AS CASE floor(random() * 2) WHEN 0 THEN 'a' WHEN 1 THEN 'b' END;
         CREATE MACRO choose_upper() AS upper(choose_variant());
         CREATE TABLE parts AS FROM (VALUES (1), (2)) v(id);
+        CREATE TABLE "Parts" AS SELECT 1 AS id;
+        CREATE TABLE s."Orders" AS SELECT 1 AS id;
         CREATE TABLE kits AS SELECT {'parts': {'id': 7}} AS main;
         CREATE MACRO plus(x, y) AS x + y;
         CREATE VIEW s.latest AS
@@ -77,6 +81,9 @@ class NameScopeTest extends StatementTestBase {
       SELECT main.parts.id, parts.id FROM parts WHERE MAIN.Parts.id > 1                            | [[2, 2]]
       SELECT "default".parts.id FROM parts ORDER BY 1                                              | [[1], [2]]
       FROM parts WHERE EXISTS (FROM (SELECT 1 AS id) parts WHERE main.parts.id = 2)                | [[2]]
+      SELECT parts.id FROM parts WHERE parts.id IN (SELECT "Parts".id FROM "Parts")                | [[1]]
+      SELECT parts.id FROM parts UNION ALL SELECT "Parts".id FROM "Parts" ORDER BY 1               | [[1], [1], [2]]
+      FROM parts WHERE EXISTS (FROM "Parts" other WHERE other.id = parts.id)                       | [[1]]
       SELECT DISTINCT choose_variant() FROM range(1000) ORDER BY 1                                 | [[a], [b]]
       SELECT DISTINCT choose_upper() FROM range(1000) ORDER BY 1                                   | [[A], [B]]
       SELECT DISTINCT label_of(floor(random() * 2), 'b') FROM range(1000) ORDER BY 1               | [[a], [b]]
@@ -97,5 +104,16 @@ class NameScopeTest extends StatementTestBase {
       """)
   void returnsExpectedRows(String sql, String expectedRows) {
     assertThat(selectRows(sql)).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM parts WHERE EXISTS (FROM \"Parts\" WHERE \"Parts\".id = parts.id)",
+        "FROM Parts WHERE EXISTS (FROM \"Parts\" WHERE id = Parts.id)",
+        "FROM s.\"Orders\" WHERE EXISTS (FROM s.orders WHERE id = s.\"Orders\".id + 5)"
+      })
+  void refusesQualifierThatTableOfAnotherCaseWouldCapture(String sql) {
+    assertThatThrownBy(() -> runSql(sql)).hasMessageContaining("differs only in case");
   }
 }

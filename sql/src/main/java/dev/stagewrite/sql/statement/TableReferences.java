@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlTypes;
+import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.syntax.FromItem;
 import dev.stagewrite.sql.syntax.InvalidInputs;
 import dev.stagewrite.sql.syntax.Item;
 import dev.stagewrite.sql.syntax.Query;
 import dev.stagewrite.sql.syntax.QueryBody;
 import dev.stagewrite.sql.syntax.SqlExpression;
+import dev.stagewrite.sql.syntax.SqlNode;
 import dev.stagewrite.sql.syntax.TableSource.NamedTable;
 import java.util.Collections;
 import java.util.Comparator;
@@ -116,6 +118,7 @@ public final class TableReferences {
                           new Reference(QualifiedName.of(name.names()), table.version())))
               .ifPresent(replacement -> replacements.put(name, replacement));
         });
+    checkQualifierCase(items);
     findImplicitPaths();
     Set<List<String>> replacedPaths =
         replacements.keySet().stream()
@@ -187,6 +190,75 @@ public final class TableReferences {
           new TokenReader(sql, tokens.subList(index + 1, tokens.size())).findClosingParenthesis(),
           "");
     }
+  }
+
+  /**
+   * DuckDB compares a qualifier without its case, so {@code FROM "Events"} would capture {@code
+   * events.id}, which names another table.
+   */
+  private void checkQualifierCase(Map<DottedName, FromItem> items) {
+    Map<DottedName, FromItem> unaliased = new LinkedHashMap<>(items);
+    unaliased
+        .entrySet()
+        .removeIf(
+            entry ->
+                !replacements.containsKey(entry.getKey()) || !entry.getValue().alias().isEmpty());
+    Set<List<String>> qualifiers =
+        unaliased.keySet().stream()
+            .flatMap(TableReferences::streamQualifiers)
+            .collect(Collectors.toSet());
+    unaliased.forEach(
+        (name, table) ->
+            streamQualifiers(name)
+                .flatMap(
+                    own ->
+                        qualifiers.stream()
+                            .filter(
+                                other ->
+                                    !other.equals(own) && foldPath(other).equals(foldPath(own))))
+                .filter(other -> hasQualifierInScope(table, other))
+                .findFirst()
+                .ifPresent(
+                    other -> {
+                      throw StagewriteException.ofInvalidInput(
+                          "The qualifier %s is in the scope of the table %s, whose name differs only in case. Give the tables aliases",
+                          String.join(".", other), QualifiedName.of(name.names()));
+                    }));
+  }
+
+  private static Stream<List<String>> streamQualifiers(DottedName table) {
+    QualifiedName name = QualifiedName.of(table.names());
+    return Stream.of(name.parts(), List.of(name.getName()));
+  }
+
+  /** Returns whether the query that reads {@code table} has a column with {@code qualifier}. */
+  private boolean hasQualifierInScope(FromItem table, List<String> qualifier) {
+    // Only the tokens show which names are quoted.
+    Set<List<String>> columnPaths =
+        DottedName.listNames(tokens).stream()
+            .filter(
+                name ->
+                    name.names().size() > qualifier.size()
+                        && QualifiedName.of(name.names().subList(0, qualifier.size()))
+                            .parts()
+                            .equals(qualifier))
+            .map(DottedName::getPath)
+            .collect(Collectors.toSet());
+    return query.hasNode(
+        Query.class,
+        scope ->
+            Expressions.toIdentitySet(scope.findOwnNodes(FromItem.class).stream()).contains(table)
+                && scope
+                    .findNodes(
+                        SqlExpression.ColumnReference.class, child -> !hidesTable(child, table))
+                    .stream()
+                    .anyMatch(column -> columnPaths.contains(column.path())));
+  }
+
+  private static boolean hidesTable(SqlNode node, FromItem table) {
+    return node instanceof Query
+        && node.findOwnNodes(FromItem.class).stream()
+            .anyMatch(item -> SqlTypes.isSameName(item.getName(), table.getName()));
   }
 
   /**
