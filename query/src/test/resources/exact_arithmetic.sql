@@ -244,6 +244,15 @@ SELECT amount + '0.1' = 4.2, round(amount - '0.005', 2), round(days - '1') FROM 
 SELECT lag(days, 1, 0.5) OVER (ORDER BY id) FROM t
 -- error: Cast that value to DECIMAL(38, 1)
 
+SELECT lag(days, 1, amount) OVER (ORDER BY id) FROM t
+-- error: Cast that value to DECIMAL(38, 2)
+
+SELECT lead(sum(days), 1, sum(amount)) OVER () FROM t
+-- error: Cast that value to DECIMAL(38, 2)
+
+SELECT amount::INTEGER AS rounded, lag(days, 1, rounded) OVER () FROM t WHERE id = 2
+-- same: 4|4
+
 SELECT lag(days, 1, 0.0) OVER (), lag(days, 1, amount::INTEGER) OVER () FROM t WHERE id = 2
 -- same: 0|4
 

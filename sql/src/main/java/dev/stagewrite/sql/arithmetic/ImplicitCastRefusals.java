@@ -3,7 +3,9 @@ package dev.stagewrite.sql.arithmetic;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.BoundExpression;
 import dev.stagewrite.sql.analysis.BoundType;
+import dev.stagewrite.sql.syntax.InvalidInputs;
 import dev.stagewrite.sql.syntax.QueryBody.RecursiveUnion;
+import dev.stagewrite.sql.syntax.SqlExpression.Call;
 import java.util.List;
 
 /**
@@ -16,6 +18,7 @@ final class ImplicitCastRefusals {
   static void checkQuery(AnalysisContext context) {
     if (context.getPlan().hasExpression(ImplicitCastRefusals::isRoundingToInteger)) {
       checkWindowDefaults(context);
+      checkColumnDefaults(context);
       checkRecursiveTerms(context);
     }
   }
@@ -39,6 +42,32 @@ final class ImplicitCastRefusals {
           && value.span().equals(value.getOperand(0).span())
           && !CommonTypeRule.dropsOnlyZeros(value)) {
         throw Refusals.createScaleRefusal(value.getOperand(0).type().scale(), 0);
+      }
+    }
+  }
+
+  /**
+   * A bound column has no location, so only the type of the written default shows whether its cast
+   * is implicit.
+   */
+  private static void checkColumnDefaults(AnalysisContext context) {
+    for (Call call : context.findNodes(Call.class)) {
+      if (call.hasName("lag", "lead")
+          && call.arguments().size() == 3
+          && context.getBoundForms().listForms(call.getOperand(2)).stream()
+              .anyMatch(
+                  bound ->
+                      isRoundingToInteger(bound)
+                          && bound.getOperand(0).form() instanceof BoundExpression.Reference)) {
+        int scale =
+            InvalidInputs.tryCompute(
+                    () ->
+                        TypeResolver.getScale(
+                            new NameResolver(context).getTypes().getType(call.getOperand(2))))
+                .orElse(0);
+        if (scale > 0) {
+          throw Refusals.createScaleRefusal(scale, 0);
+        }
       }
     }
   }
