@@ -4,6 +4,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 | Entry | Bug |
 |---|---|
+| [document-contradictions](../document-contradictions.md) | Contradictions between the documents |
+| [retest-of-later-fixes](../retest-of-later-fixes.md) | Tests of the later fixes |
+| [store-open-limits](../store-open-limits.md) | Why the store's remaining known issues are open |
 | [abort-acknowledged-without-state](abort-acknowledged-without-state.md) | An abort was acknowledged although a catalog's denial kept it from being stored |
 | [abort-after-rename-and-back](abort-after-rename-and-back.md) | `job abort` aborted a job that had committed under another name of its table |
 | [abort-before-catalog-table](abort-before-catalog-table.md) | A job that was aborted before its catalog table existed had no readable outcome |
@@ -78,11 +81,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [combined-key-ranges](combined-key-ranges.md) | Combined key ranges lost or doubled rows |
 | [commit-over-changed-definition](commit-over-changed-definition.md) | A commit undid a rollback or another engine's ALTER |
 | [commit-resent-after-age-limit](commit-resent-after-age-limit.md) | A commit was resent after the age limit |
+| [commits-of-one-table-race](commits-of-one-table-race.md) | The commits of one table raced on their coordinator |
 | [compact-keeps-nan-overlap](compact-keeps-nan-overlap.md) | `compact` left overlapping files whose sort column had a NaN |
 | [compact-rewrites-long-sort-keys](compact-rewrites-long-sort-keys.md) | compact does not converge on sort strings that share 16 characters |
 | [compaction-delays-cleanup](compaction-delays-cleanup.md) | A waiting compaction delayed the cleanup of all tables |
 | [compaction-estimate](compaction-estimate.md) | Automatic compaction took the whole table for the size of its rewrite |
 | [completion-repeated-across-upgrade](completion-repeated-across-upgrade.md) | A multipart completion that was repeated across an upgrade got 404 |
+| [computed-json-subscript-rounds-number](computed-json-subscript-rounds-number.md) | A computed subscript on JSON rounded numbers |
 | [concurrent-cluster-start](concurrent-cluster-start.md) | Two cluster starts orphaned nodes |
 | [concurrent-queries-end-stream](concurrent-queries-end-stream.md) | Concurrent queries ended another client's result |
 | [concurrent-runners-of-a-script](concurrent-runners-of-a-script.md) | One of two concurrent runs of a script failed |
@@ -187,7 +192,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [disk-copies-exhaust-spill-space](disk-copies-exhaust-spill-space.md) | Disk copies of stored exchange objects took the spill space |
 | [distinct-on-blocks-key-filter](distinct-on-blocks-key-filter.md) | A filter on a key of DISTINCT ON ran after the select list |
 | [distinct-on-hides-union-sort-key](distinct-on-hides-union-sort-key.md) | DISTINCT ON hid the sort key of a union |
-| [document-contradictions](../document-contradictions.md) | Contradictions between the documents |
 | [drop-leaves-aborted-state](drop-leaves-aborted-state.md) | `drop` could leave the state of a job that it had aborted |
 | [drop-of-copy-follows-link](drop-of-copy-follows-link.md) | drop of a copied table deleted the original's data files |
 | [drop-of-unfinished-backup-follows-link](drop-of-unfinished-backup-follows-link.md) | `drop` of an unfinished backup deleted the live table's files |
@@ -218,10 +222,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [failback-resizes-puffin-file](failback-resizes-puffin-file.md) | A copy onto an intact table changed the size of a live Puffin file |
 | [failed-worker-avoided-beside-hanging-worker](failed-worker-avoided-beside-hanging-worker.md) | One failed attempt kept a hung batch from the only healthy worker |
 | [failing-batch-beside-hung-fetch](failing-batch-beside-hung-fetch.md) | A batch that failed on every working worker never stopped its job |
+| [failing-engine-looks-healthy](failing-engine-looks-healthy.md) | A worker whose engine process could not start looked healthy |
 | [failure-without-message](failure-without-message.md) | A failure without a message could not be decoded |
 | [file-restored-from-copy](file-restored-from-copy.md) | verify accepted a manifest list that was taken from a copy |
 | [files-after-widened-partition](files-after-widened-partition.md) | files failed for a version from before a partition column was widened |
 | [filter-below-distinct-on](filter-below-distinct-on.md) | A filter ran before DISTINCT ON |
+| [first-batch-hangs-in-upload](first-batch-hangs-in-upload.md) | A stage's only batch hung in one worker's upload for 90 s |
 | [first-loads-conflict](first-loads-conflict.md) | Loads of different days conflicted on a new table |
 | [first-row-after-spill](first-row-after-spill.md) | any_value and DISTINCT ON chose a later row after a spill |
 | [flight-client-details](flight-client-details.md) | Flight SQL clients: a wrong time, an endless query and missing metadata |
@@ -291,6 +297,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [json-strings-and-error-rows](json-strings-and-error-rows.md) | JSON strings became other numbers, and malformed rows escaped the error column |
 | [killed-commit-time](killed-commit-time.md) | The retry of a killed commit published the old time |
 | [killed-verify-blocks-copy](killed-verify-blocks-copy.md) | A killed verify stopped later backups |
+| [lambda-guard-hides-keys-and-aliases](lambda-guard-hides-keys-and-aliases.md) | The JSON guard refused aliases and group keys in a lambda |
 | [large-list-ends-engine](large-list-ends-engine.md) | A large list in an exchange ended the engine process |
 | [large-plan-exceeds-batch-indexes](large-plan-exceeds-batch-indexes.md) | A large plan reserved more batch indexes than a job has |
 | [large-report](large-report.md) | A report above 256 MiB was redelivered without limit |
@@ -321,6 +328,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [macro-text-changes-query](macro-text-changes-query.md) | The expansion of a macro changed more than its call |
 | [maintenance-compacts-backup](maintenance-compacts-backup.md) | Automatic maintenance compacted a backup |
 | [manifest-failure-hangs-job](manifest-failure-hangs-job.md) | A manifest that could not be encoded left its job running for ever |
+| [matched-insert-overwrites-row](matched-insert-overwrites-row.md) | `WHEN MATCHED THEN INSERT` overwrote the matched row |
 | [md5-setting-ignored-by-delete](md5-setting-ignored-by-delete.md) | Bulk deletes ignored the MD5 setting |
 | [medians-multiply-exchange](medians-multiply-exchange.md) | Each median exchanged all columns again |
 | [merge-star-swaps-columns](merge-star-swaps-columns.md) | MERGE with a star swapped columns |
@@ -343,6 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [null-below-none-directory](null-below-none-directory.md) | NULLs below `k=None` were refused |
 | [numeric-tag](numeric-tag.md) | A tag of digits selected the version with that number |
 | [old-node-discards-replica](old-node-discards-replica.md) | A node of 0.4.0 discards its replica during an upgrade |
+| [old-plan-keeps-wrong-names](old-plan-keeps-wrong-names.md) | A plan of 0.4.0 keeps that release's wrong names |
 | [old-script-without-evidence](old-script-without-evidence.md) | A repeated script of release 0.4.0 reported success without evidence |
 | [open-partitions-multiply-files](open-partitions-multiply-files.md) | Many open partitions multiplied the files |
 | [order-after-other-window](order-after-other-window.md) | `row_number() OVER ()` saw the rows after another window of its SELECT |
@@ -421,6 +430,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [resent-rollback-undoes-next-table](resent-rollback-undoes-next-table.md) | A resent `rollback` undid an insert of the next table |
 | [respelled-manifest-paths](respelled-manifest-paths.md) | A commit respelled another engine's manifest paths |
 | [rest-requirements](rest-requirements.md) | Two races that no REST requirement covers (open) |
+| [restaging-matches-message](restaging-matches-message.md) | Clients staged a write again if its error contained `--restart` |
 | [restart-ignored](restart-ignored.md) | `--restart` was ignored during planning or a check |
 | [restart-removes-catalog-partitioning](restart-removes-catalog-partitioning.md) | A restart removed the partitioning of another engine's empty table |
 | [restarts-with-progress](restarts-with-progress.md) | Ten restarts of stages stopped a job that made progress |
@@ -432,9 +442,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [restored-pointer-during-listing-outage](restored-pointer-during-listing-outage.md) | A failed listing let a restored pointer of 0.1.0 be updated |
 | [resumed-job-with-old-view](resumed-job-with-old-view.md) | A resumed job published the rows of a replaced view |
 | [retained-log-fills-returning-node](retained-log-fills-returning-node.md) | The log that was kept for a full node filled its disk |
-| [retest-of-later-fixes](../retest-of-later-fixes.md) | Tests of the later fixes |
 | [retyped-column-changes-other-uses](retyped-column-changes-other-uses.md) | A column that was read as text changed its other uses |
 | [retyped-column-name-mapping](retyped-column-name-mapping.md) | A retyped column read NULL in the imported files of earlier versions |
+| [retyped-list-does-not-bind](retyped-list-does-not-bind.md) | A list that was read as text did not bind beside constant numbers |
 | [reused-catalog-ids](reused-catalog-ids.md) | A commit selected a schema or spec id that a rival had reassigned |
 | [reverted-schema-change](reverted-schema-change.md) | A commit reverted another engine's schema change |
 | [rewrite-accepts-extreme-value](rewrite-accepts-extreme-value.md) | A rewrite accepted a damaged value far outside its bounds |
@@ -553,7 +563,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [store-errors-erase-replicas](store-errors-erase-replicas.md) | Errors made the store erase intact replicas |
 | [store-fixes-caused-regressions](store-fixes-caused-regressions.md) | The fixes for overload and temporary errors caused seven regressions |
 | [store-id-split-by-retry](store-id-split-by-retry.md) | One write error gave a new store two ids |
-| [store-open-limits](../store-open-limits.md) | Why the store's remaining known issues are open |
 | [store-start-deletes-log](store-start-deletes-log.md) | One failed system call at a start erased a log or bodies |
 | [store-survives-uncaught-error](store-survives-uncaught-error.md) | An error ended a store node's task unnoticed |
 | [stored-check-after-catalog-rename](stored-check-after-catalog-rename.md) | A stored check read an input after its table was renamed |
@@ -571,6 +580,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [sum-over-outer-join](sum-over-outer-join.md) | HAVING on a sum above an outer join lost every row |
 | [summarize-large-table](summarize-large-table.md) | SUMMARIZE was refused on a large table |
 | [summarize-of-cte-is-refused](summarize-of-cte-is-refused.md) | A large `SUMMARIZE` of a CTE was refused |
+| [swapped-anti-join-casts-all-rows](swapped-anti-join-casts-all-rows.md) | An anti join of a small left side cast excluded rows |
 | [symbolic-link-in-metadata](symbolic-link-in-metadata.md) | One commit through a symbolic link made a table depend on it |
 | [table-created-during-listing-outage](table-created-during-listing-outage.md) | A table was created above another while listings failed |
 | [table-in-foreign-location](table-in-foreign-location.md) | `drop` could delete the metadata of another engine's table |
@@ -592,6 +602,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [tuple-subscript-compares-text](tuple-subscript-compares-text.md) | A subscript of an unnamed struct compared text |
 | [undecodable-file-names](undecodable-file-names.md) | Local files with undecodable names were skipped |
 | [underestimated-result-not-sorted](underestimated-result-not-sorted.md) | An underestimated result was not sorted across files |
+| [undone-job-blames-earlier-release](undone-job-blames-earlier-release.md) | `JOB_UNDONE` named release 0.4.0 for a script that it never ran |
 | [unfinished-copy-read-as-prefix](unfinished-copy-read-as-prefix.md) | A job read an unfinished copy as a prefix of Parquet files |
 | [unguarded-defects](unguarded-defects.md) | The listed defects without a guard published wrong rows |
 | [unlisted-defects](unlisted-defects.md) | Seven defects that docs/engine.md did not list |
