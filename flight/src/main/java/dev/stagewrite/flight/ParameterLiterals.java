@@ -76,10 +76,12 @@ final class ParameterLiterals {
       return Parameters.formatLiteral(value.toString());
     }
     if (type instanceof ArrowType.Decimal decimal && value instanceof BigDecimal number) {
+      // DuckDB prints 0.19 as .19 if its type has no integer digit.
+      int precision = Math.max(decimal.getPrecision(), decimal.getScale() + 1);
       return formatCast(
           number.toPlainString(),
           "DECIMAL("
-              + Math.min(decimal.getPrecision(), SqlType.MAXIMUM_DECIMAL_PRECISION)
+              + Math.min(precision, SqlType.MAXIMUM_DECIMAL_PRECISION)
               + ", "
               + decimal.getScale()
               + ")");

@@ -201,6 +201,17 @@ class JdbcValueTest {
     }
   }
 
+  @Test
+  void decimalParameterBelowOneKeepsItsZeroAsText() throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement("SELECT ?::VARCHAR")) {
+      for (String text : List.of("0.19", "-0.05", "0.00", "1.19", "0." + "1".repeat(37))) {
+        query.setBigDecimal(1, new BigDecimal(text));
+
+        assertThat(readRows(query.executeQuery())).containsExactly(text);
+      }
+    }
+  }
+
   /** An expected failure: the query should return 1.3. */
   @Test
   void knownIssueLongParameterIsRefusedForAnInteger() throws SQLException {

@@ -97,9 +97,11 @@ final class Literals {
           "The parameter %s has %d digits; expected at most %d"
               .formatted(value, precision, MAXIMUM_PRECISION));
     }
+    // DuckDB prints 0.19 as .19 if its type has no integer digit.
+    long typePrecision = Math.min(MAXIMUM_PRECISION, Math.max(precision, scale + 1));
     return scale == 0
         ? value.toPlainString()
-        : formatCast(value.toPlainString(), "DECIMAL(" + precision + ", " + scale + ")");
+        : formatCast(value.toPlainString(), "DECIMAL(" + typePrecision + ", " + scale + ")");
   }
 
   static String formatDateTime(LocalDateTime time) {
