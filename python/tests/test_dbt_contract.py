@@ -545,6 +545,27 @@ def test_full_refresh_through_another_model_is_no_single_job(
     assert project.read_rows("m_days") == [(1,), (2,)]
 
 
+def test_full_refresh_appends_no_history_to_a_protected_model(project):
+    project.write_model(
+        "m_recent",
+        "{{ config(materialized='table') }} FROM range(1, 4) AS r(day)"
+        " {% if not flags.FULL_REFRESH %} WHERE day = {{ var('day') }} {% endif %}",
+    )
+    options = "job_id=var('day'), full_refresh=false"
+    sql = "FROM {{ ref('m_recent') }}"
+    write_incremental(project, "m_days", options, sql)
+    for day in "12":
+        project.run_dbt("run --select m_*", day)
+    refresh = "run --select m_* --full-refresh"
+
+    assert "Set job_key" in project.run_dbt(refresh, "3", expected_status=1)
+    write_incremental(project, "m_days", f"{options}, job_key='day'", sql)
+    assert "The key is" in project.run_dbt(refresh, "3", expected_status=1)
+
+    assert "published earlier" in project.run_dbt("run --select m_*", "2")
+    assert project.read_rows("m_days") == [(1,), (2,)]
+
+
 def test_full_refresh_through_a_macro_is_no_single_job(project):
     (project.directory / "macros").mkdir(exist_ok=True)
     project.write_file(
@@ -647,6 +668,38 @@ def test_pre_hook_deletes_no_rows_of_a_published_job_id(cluster, project):
 
     assert overtaken_process.returncode == 0, output
     assert project.read_rows("days") == [("1",), ("2",)]
+
+
+def test_pre_hook_deletes_no_rows_that_were_appended_after_a_restore(cluster, project):
+    hook = "{% if is_incremental() %} DELETE FROM {{ this }} WHERE day = {{ var('day') }} {% endif %}"
+    options = f"job_id=var('day'), pre_hook={json.dumps(hook)}"
+    write_incremental(project, "days", options, "SELECT {{ var('day') }} AS day")
+    table = f"s3://warehouse/{project.schema}/days"
+    backup = f"{table}_backup"
+    project.run_dbt("run --select days", "1")
+    cluster.run_command("copy", "--table", table, "--to", backup)
+    project.run_dbt("run --select days", "2")
+    project.run_sql(f"DROP TABLE {project.schema}.days")
+    cluster.run_command("copy", "--table", backup, "--to", table)
+
+    for _ in range(2):
+        project.run_dbt("run --select days", "2")
+
+    assert project.read_rows("days") == [(1,), (2,)]
+
+
+def test_published_job_id_keeps_the_columns_of_a_later_one(project):
+    write_incremental(
+        project,
+        "days",
+        "job_id=var('day'), on_schema_change='sync_all_columns'",
+        "SELECT {{ var('day') }} AS day, 5 AS column_{{ var('day') }}",
+    )
+
+    for day in "1232":
+        project.run_dbt("run --select days", day)
+
+    assert project.read_rows("days") == [(1, None), (2, None), (3, 5)]
 
 
 def test_known_issue_pre_hook_continues_after_its_skipped_write(project):

@@ -54,6 +54,10 @@ def _is_discarded(job: JobProgress) -> bool:
     )
 
 
+def _is_other_script(error: DbtRuntimeError) -> bool:
+    return "belongs to a script with other text" in str(error.__cause__)
+
+
 @dataclass(frozen=True, eq=False, repr=False)
 class StagewriteRelation(BaseRelation):
     """A table or view. One of the warehouse is named without a database."""
@@ -348,7 +352,7 @@ class StagewriteAdapter(SQLAdapter):
 
         Such a write can delete the rows of `job_id`, which are not appended again.
         """
-        location = self._explain_statement(f"TRUNCATE {table}")["table"]
+        location = self._locate_table(table)
 
         def should_skip(write: JobProgress) -> bool:
             if write.key.table != location:
@@ -360,19 +364,39 @@ class StagewriteAdapter(SQLAdapter):
                 if isinstance(error.__cause__, InvalidInputError):
                     return False
                 raise
-            scope = table + self.parse_build_id(definition)
-            jobs = (
-                self._get_script_job(location, script_id)
-                for script_id in _generate_script_ids(job_id, scope)
-            )
-            job = next(itertools.filterfalse(_is_discarded, jobs))
-            return self.is_build_job(definition, job_id) or job.phase in (
-                "COMMITTING",
-                "COMMITTED",
+            return self.is_build_job(definition, job_id) or self.is_append_published(
+                job_id, table, self.parse_build_id(definition)
             )
 
         with self.connections.skip_writes(should_skip):
             run_hooks()
+
+    @available
+    def is_append_published(self, job_id: str, table: str, build_id: str) -> bool:
+        """Return whether `append_once` has begun a commit of `job_id` that is not undone."""
+        location = self._locate_table(table)
+        script_ids = _generate_script_ids(job_id, table + build_id)
+        while True:
+            script_id = next(script_ids)
+            job = self._get_script_job(location, script_id)
+            if job.phase in ("COMMITTING", "COMMITTED"):
+                return True
+            # After a restore, only the script's record shows that an id was used.
+            if not _is_discarded(job) and not self._has_script_record(script_id):
+                return False
+
+    def _has_script_record(self, script_id: str) -> bool:
+        """Run a query under `script_id`, which records nothing, but a record refuses."""
+        try:
+            self.connections.run_script("SELECT 1", script_id)
+        except DbtRuntimeError as error:
+            if _is_other_script(error):
+                return True
+            raise
+        return False
+
+    def _locate_table(self, table: str) -> str:
+        return str(self._explain_statement(f"TRUNCATE {table}")["table"])
 
     @available
     def try_append_once(
@@ -382,7 +406,7 @@ class StagewriteAdapter(SQLAdapter):
         try:
             return self.append_once(sql, job_id, table, build_id)
         except DbtRuntimeError as error:
-            if "belongs to a script with other text" in str(error.__cause__):
+            if _is_other_script(error):
                 return None
             raise
 

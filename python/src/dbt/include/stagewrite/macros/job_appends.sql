@@ -51,8 +51,14 @@
   {% if adapter.is_build_job(definition, job_id) %}
     {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
   {% else %}
-    {% set columns = stagewrite_match_columns(relation, sql) %}
-    {% set query = sql if is_single_job_build else stagewrite_format_key_check(relation, sql, job_id) %}
+    {# A published id keeps the table's columns, which a later id may have changed. #}
+    {% set keeps_columns = not flags.EMPTY and stagewrite_get_schema_policy() in ["append_new_columns", "sync_all_columns"]
+      and adapter.is_append_published(job_id, relation | string, build_id) %}
+    {% set columns = none if keeps_columns else stagewrite_match_columns(relation, sql) %}
+    {% if not config.get("job_key") and not flags.EMPTY and stagewrite_may_read_more() %}
+      {% do exceptions.raise_compiler_error("--full-refresh does not build " ~ relation ~ " again, but may have added the data of other job ids to its inputs. Set job_key, or exclude this model") %}
+    {% endif %}
+    {% set query = sql if is_single_job_build and not config.get("job_key") else stagewrite_format_key_check(relation, sql, job_id) %}
     {% set script = stagewrite_format_append(relation, query) %}
     {% if flags.EMPTY %}
       {% do stagewrite_change_rows(script) %}
@@ -61,13 +67,13 @@
       {% set append = adapter.try_append_once if is_single_job_build and config.get("job_key") else adapter.append_once %}
       {% set response = append(script, job_id, relation | string, build_id) %}
       {% if response is none %}
-        {# If this job_id ran before the build's mark, its script has the key check. #}
-        {% set script = stagewrite_format_append(relation, stagewrite_format_key_check(relation, sql, job_id)) %}
+        {# If this job_id ran before the model had a job_key, its script has no key check. #}
+        {% set script = stagewrite_format_append(relation, sql) %}
         {% set response = adapter.append_once(script, job_id, relation | string, build_id) %}
       {% endif %}
       {% do store_result("main", response=response) %}
     {% endif %}
-    {% do stagewrite_drop_columns(relation, columns) %}
+    {% if not keeps_columns %}{% do stagewrite_drop_columns(relation, columns) %}{% endif %}
   {% endif %}
 {% endmacro %}
 
