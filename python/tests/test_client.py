@@ -40,6 +40,27 @@ def test_publishes_once_and_reports_profile_and_history(cluster, client, table, 
         reader.abort_job(table, "first")
 
 
+def test_restart_replaces_an_aborted_statement(client, table):
+    name = table.rsplit("/", 1)[1]
+    script = (
+        f"CREATE TABLE {name} AS SELECT 1 AS id; INSERT INTO {name} VALUES (2); "
+        f"SELECT sum(id)::INTEGER AS total FROM {name}"
+    )
+
+    def reject_insert(job):
+        if job.key.job_id == f"{name}-2":
+            raise ValueError("rejected")
+
+    with pytest.raises(ValueError, match="rejected"):
+        client.run_sql(script, name, on_staged=reject_insert)
+    with pytest.raises(stagewrite.JobAbortedError):
+        client.run_sql(script, name)
+
+    state = client.run_sql(script, name, should_restart=True, on_staged=reject_insert)
+
+    assert state.result.rows == [{"total": 3}]
+
+
 def test_runs_a_script_once_and_returns_rows(cluster, client, tmp_path):
     (tmp_path / "feed.csv").write_text("id,amount\n1,0.10\n2,\n3,7.00\n")
     script = stagewrite.Script(

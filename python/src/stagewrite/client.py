@@ -155,7 +155,8 @@ class Client:
         Args:
             job_id: Names the script for ever, so that repeating the call skips its
                 finished statements. The default is a new id for each call.
-            should_restart: Whether an open job of the script is planned again.
+            should_restart: Whether an open job of the script is planned again. Among
+                several statements, one whose job was aborted before this call runs again.
             on_progress: Receives each state of each statement, including its result.
             on_staged: If it is given, each job stages its rows, and commits only after
                 this function has returned. An exception from it aborts the job. A job
@@ -163,11 +164,15 @@ class Client:
         """
         job_id = uuid.uuid4().hex if job_id is None else job_id
         script = Script(sql=script) if isinstance(script, str) else script
+        restart_options = (
+            self._prepare_restart(script, job_id) if should_restart else {}
+        )
         for statement_number in itertools.count(1):
             submission = {
                 **script.to_submission(job_id),
                 "statementNumber": statement_number,
                 "shouldRestart": should_restart,
+                **restart_options,
             }
             state = (
                 self._await_statement(submission, on_progress)
@@ -179,6 +184,20 @@ class Client:
             if state.is_last:
                 break
         return state
+
+    def _prepare_restart(self, script: Script, job_id: str) -> Mapping[str, object]:
+        """Name the jobs that are aborted by now, so that a later abort stays final."""
+        # The job of a single statement, such as dbt's, is never replaced.
+        if ";" not in script.sql:
+            return {}
+        job_ids = self._transport.call_operation(
+            "aborted-jobs",
+            script.to_submission(job_id),
+            JobList,
+            job_id,
+            _PLANNING_TIMEOUT_SECONDS,
+        ).job_ids
+        return {"replacedJobIds": job_ids} if job_ids else {}
 
     def _stage_and_commit(
         self,
