@@ -364,8 +364,10 @@ class StagewriteAdapter(SQLAdapter):
                 if isinstance(error.__cause__, InvalidInputError):
                     return False
                 raise
-            return self.is_build_job(definition, job_id) or self.is_append_published(
-                job_id, table, self.parse_build_id(definition)
+            build_id = self.parse_build_id(definition)
+            return bool(
+                self.is_build_job(definition, job_id)
+                or self.is_append_published(job_id, table, build_id)
             )
 
         with self.connections.skip_writes(should_skip):
