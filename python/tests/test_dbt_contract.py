@@ -699,7 +699,7 @@ def test_published_job_id_keeps_the_columns_of_a_later_one(project):
     for day in "1232":
         project.run_dbt("run --select days", day)
 
-    assert project.read_rows("days") == [(1, None), (2, None), (3, 5)]
+    assert project.read_rows("days", "day, column_3") == [(1, None), (2, None), (3, 5)]
 
 
 def test_known_issue_pre_hook_continues_after_its_skipped_write(project):

@@ -51,10 +51,10 @@
   {% if adapter.is_build_job(definition, job_id) %}
     {% do store_raw_result("main", message="published earlier by the table's build", code="OK", rows_affected=0) %}
   {% else %}
-    {# A published id keeps the table's columns, which a later id may have changed. #}
-    {% set keeps_columns = not flags.EMPTY and stagewrite_get_schema_policy() in ["append_new_columns", "sync_all_columns"]
+    {# A published id drops no column, because a later id may have added it. #}
+    {% set keeps_columns = not flags.EMPTY and stagewrite_get_schema_policy() == "sync_all_columns"
       and adapter.is_append_published(job_id, relation | string, build_id) %}
-    {% set columns = none if keeps_columns else stagewrite_match_columns(relation, sql) %}
+    {% set columns = stagewrite_match_columns(relation, sql) %}
     {% if not config.get("job_key") and not flags.EMPTY and stagewrite_may_read_more() %}
       {% do exceptions.raise_compiler_error("--full-refresh does not build " ~ relation ~ " again, but may have added the data of other job ids to its inputs. Set job_key, or exclude this model") %}
     {% endif %}
