@@ -83,6 +83,11 @@ public final class QueryJobOpener {
       DefinitionChecker.checkOpenJob(job);
       warnings.addAll(InputChanges.checkOpenJob(job, request.inputs()));
     }
+    if (job.hasUnpinnedPlan()) {
+      warnings.add(
+          "Job '%s' keeps the plan and the staged rows of release 0.4.0, without the fixes of later releases. If the changelog lists a wrong result for its query, roll its version back and run it under another job id"
+              .formatted(job.getId()));
+    }
     return new Result(opened, opened.isNew(), warnings);
   }
 }

@@ -103,7 +103,8 @@ class ChangedDefinitionTest extends StatementTestBase {
     ReleasedFormat.removePlannedBase(table, "job");
     Files.writeString(feed.resolve("b.jsonl"), "{\"n\": ");
 
-    runJob(JobSubmission.of(query));
+    assertThat(runJob(JobSubmission.of(query)).warnings())
+        .anyMatch(warning -> warning.contains("staged rows of release 0.4.0"));
 
     assertThat(selectRows("FROM " + namespace + ".t")).isEqualTo("[[5]]");
   }
