@@ -8,7 +8,9 @@ import dev.stagewrite.core.job.CommitResult;
 import dev.stagewrite.core.job.JobState;
 import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.ObjectStore;
 import dev.stagewrite.core.storage.Payload;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.storage.WriteCondition;
 import dev.stagewrite.core.table.PointerUpdate;
 import dev.stagewrite.core.table.Table;
@@ -25,13 +27,15 @@ import java.util.function.BiConsumer;
  *
  * @param states the source's states that agree with {@code head}
  * @param targetStates the target's states when the copy started
+ * @param checkNotDropped throws once a drop of the target has started
  */
 record StateCopier(
     Table source,
     Table target,
     TableHead head,
     Map<String, JobState> states,
-    Map<String, JobState> targetStates) {
+    Map<String, JobState> targetStates,
+    Runnable checkNotDropped) {
   /**
    * Writes what is true of the target whether or not its pointer moves to {@code pointerValue}.
    *
@@ -49,7 +53,7 @@ record StateCopier(
             intent = new PointerUpdate(null, pointerValue);
             pendingCopies.put(copy, state);
           }
-          writeState(copy, state.withIntent(intent), WriteCondition.NONE);
+          writeState(copy, state.withIntent(intent), /* shouldReplace= */ true);
         };
     forEachState(
         (jobId, state) -> {
@@ -64,7 +68,7 @@ record StateCopier(
           if (targetStates.containsKey(jobId) && !state.equals(targetStates.get(jobId))) {
             replaceState(jobId, state);
           } else if (result == null && !targetStates.containsKey(jobId)) {
-            writeState(target.getLayout().getJobState(jobId), state, WriteCondition.IF_ABSENT);
+            writeState(target.getLayout().getJobState(jobId), state, /* shouldReplace= */ false);
           }
         });
     copyExpiredStatesOfLostJobs(writeCopy);
@@ -79,7 +83,8 @@ record StateCopier(
         .forEach(
             List.copyOf(pendingCopies.entrySet()),
             copy ->
-                writeState(copy.getKey(), copy.getValue().withIntent(null), WriteCondition.NONE));
+                writeState(
+                    copy.getKey(), copy.getValue().withIntent(null), /* shouldReplace= */ true));
     forEachState(
         (jobId, state) -> {
           if (state.result() != null && !targetStates.containsKey(jobId)) {
@@ -87,7 +92,7 @@ record StateCopier(
             writeState(
                 target.getLayout().getJobState(jobId),
                 state,
-                state.isExpired() ? WriteCondition.NONE : WriteCondition.IF_ABSENT);
+                /* shouldReplace= */ state.isExpired());
           }
         });
   }
@@ -128,7 +133,7 @@ record StateCopier(
           target.getLocation(),
           jobId);
     }
-    writeState(target.getLayout().getJobState(jobId), state, WriteCondition.NONE);
+    writeState(target.getLayout().getJobState(jobId), state, /* shouldReplace= */ true);
   }
 
   private void forEachState(BiConsumer<String, JobState> action) {
@@ -139,9 +144,18 @@ record StateCopier(
             List.copyOf(states.entrySet()), job -> action.accept(job.getKey(), job.getValue()));
   }
 
-  private void writeState(Location location, JobState state, WriteCondition condition) {
-    target
-        .getStore()
-        .putObject(location, Payload.of(JobState.FORMAT.encodeRecord(state)), condition);
+  /**
+   * The keys of states recur in the next table. So only an object that was read before the check is
+   * replaced, even if the request is delayed.
+   */
+  private void writeState(Location location, JobState state, boolean shouldReplace) {
+    ObjectStore store = target.getStore();
+    Payload payload = Payload.of(JobState.FORMAT.encodeRecord(state));
+    String etag;
+    do {
+      etag = shouldReplace ? store.getObject(location).map(StoredObject::etag).orElse(null) : null;
+      checkNotDropped.run();
+    } while (store.putObject(location, payload, WriteCondition.ifUnchanged(etag)).isEmpty()
+        && shouldReplace);
   }
 }

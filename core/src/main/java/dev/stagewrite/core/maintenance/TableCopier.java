@@ -11,6 +11,7 @@ import dev.stagewrite.core.job.StateReconciler;
 import dev.stagewrite.core.status.JobInspector;
 import dev.stagewrite.core.storage.Location;
 import dev.stagewrite.core.storage.ObjectStore;
+import dev.stagewrite.core.table.DropMarker;
 import dev.stagewrite.core.table.MetadataEditor;
 import dev.stagewrite.core.table.NewTableChecker;
 import dev.stagewrite.core.table.PointerUpdate;
@@ -90,6 +91,7 @@ public final class TableCopier {
     WriterVersion.checkPointerValue(source.getLocation(), head.pointerValue());
     PointerRecordCopier recordCopier = checkTarget(head, targetStates);
     if (previous == null) {
+      checkNotDropped();
       new JobStateMachine(target, TableLayout.COPY_MARKER_JOB_ID)
           .writeState(
               null,
@@ -121,7 +123,8 @@ public final class TableCopier {
         previous != null && isSameUpdate(previous, head.pointerValue())
             ? previous.pointerValue()
             : recordCopier.renumberPointer(head.pointerValue());
-    StateCopier stateCopier = new StateCopier(source, target, head, states, targetStates);
+    StateCopier stateCopier =
+        new StateCopier(source, target, head, states, targetStates, this::checkNotDropped);
     Map<Location, JobState> pendingCopies =
         stateCopier.prepareUpdate(
             pointerValue, previous == null ? 0 : previous.metadata().lastSequenceNumber());
@@ -138,7 +141,11 @@ public final class TableCopier {
     } else {
       checkCopy(Table.parseMetadata(metadataFile, metadata).snapshots());
       target.writeFile(metadataFile, metadata);
-
+      // A drop that starts later sees this file, so its tombstone covers the pointer.
+      if (isTargetDropped()) {
+        deleteObject(metadataFile);
+        throw target.describeReplacement();
+      }
       if (!target.applyUpdate(
               new PointerUpdate(previous == null ? null : previous.pointerEtag(), pointerValue))
           && !target.loadHead().pointerValue().equals(pointerValue)) {
@@ -150,9 +157,10 @@ public final class TableCopier {
     target.createPointerRecord(pointerValue);
     stateCopier.writeCommittedStates(pendingCopies);
     if (previous == null || targetStates.containsKey(TableLayout.COPY_MARKER_JOB_ID)) {
-      deleteObject(target.getLayout().getJobState(TableLayout.COPY_MARKER_JOB_ID));
+      deleteState(TableLayout.COPY_MARKER_JOB_ID);
     }
     recordCopier.copyRecords(pointerValue);
+    checkNotDropped();
     return new CopyReport(
         target.getLocation(),
         head.getCurrentVersion(),
@@ -224,9 +232,26 @@ public final class TableCopier {
       JobState state = sourceStates.get(jobId);
       if (head.hasPublished(jobId) || (state != null && state.result() != null)) {
         targetStates.remove(jobId);
-        deleteObject(target.getLayout().getJobState(jobId));
+        deleteState(jobId);
       }
     }
+  }
+
+  /** The marker is read first, because a drop changes the tombstone before it deletes that. */
+  private boolean isTargetDropped() {
+    return DropMarker.isActive(target) || !Tombstone.read(target).equals(tombstone);
+  }
+
+  /** Throws CONFLICT if a drop of the target has started since this copy did (rule 27). */
+  private void checkNotDropped() {
+    if (isTargetDropped()) {
+      throw target.describeReplacement();
+    }
+  }
+
+  private void deleteState(String jobId) {
+    checkNotDropped();
+    deleteObject(target.getLayout().getJobState(jobId));
   }
 
   private void deleteObject(Location location) {

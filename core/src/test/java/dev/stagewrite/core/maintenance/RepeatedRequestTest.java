@@ -6,13 +6,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.job.JobStateMachine;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
+import dev.stagewrite.core.storage.StoredObject;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.testing.ReleasedFormat;
 import dev.stagewrite.core.testing.TestTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 27: a delayed or repeated request of a dropped table does nothing to the next one. */
@@ -66,6 +71,68 @@ class RepeatedRequestTest {
       }
     }
     assertThat(fixture.readRows()).isEmpty();
+  }
+
+  /** The next table reuses the source's job ids. A delayed creation of a state is a known issue. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void copyThatPausesAcrossADropSparesNextTable(boolean isUpdate, boolean isCreatedDuringPause) {
+    Table earlier = Table.at(fixture.table.getEnvironment(), Location.parse("s3://earlier/t"));
+    Table source = Table.at(fixture.table.getEnvironment(), Location.parse("s3://source/t"));
+    fixture.commitJob("first", APPEND, "a");
+    TableCopier.copyTable(fixture.table, earlier);
+    fixture.commitJob("second", APPEND, "b");
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    TableCopier.copyTable(fixture.table, source);
+    new TableDropper(fixture.table).dropTable(false);
+    if (isUpdate) {
+      TableCopier.copyTable(earlier, fixture.table);
+    }
+    Map<Location, StoredObject> initialObjects = Map.copyOf(fixture.store.getObjects());
+    AtomicBoolean wasReached = new AtomicBoolean(true);
+    for (int step = 0; wasReached.get(); step++) {
+      fixture.store.getObjects().clear();
+      fixture.store.getObjects().putAll(initialObjects);
+      AtomicBoolean isDropped = new AtomicBoolean();
+      TestTable.Fault pause =
+          TestTable.runAtStep(
+              step,
+              wasReached,
+              () -> {
+                isDropped.set(!JobStateMachine.listJobIds(fixture.table).isEmpty());
+                if (isDropped.get()) {
+                  new TableDropper(fixture.table).dropTable(false);
+                  if (isCreatedDuringPause) {
+                    fixture.commitJob("first", APPEND, "x");
+                  }
+                }
+              });
+      Table paused =
+          fixture.openHandle(
+              (operation, location, request) ->
+                  isDelayedWrite(operation, location)
+                      ? pause.sendRequest(operation, location, request)
+                      : request.get());
+
+      Throwable failure = catchThrowable(() -> TableCopier.copyTable(source, paused));
+
+      assertThat(failure != null).as("step=%d: %s", step, failure).isEqualTo(isDropped.get());
+      if (isDropped.get()) {
+        if (!isCreatedDuringPause) {
+          fixture.commitJob("first", APPEND, "x");
+        }
+        fixture.commitJob("second", APPEND, "y");
+        new GarbageCollector(fixture.table).collectTable(false);
+        assertThat(fixture.readRows()).as("step=%d", step).containsExactly("x", "y");
+      }
+    }
+    assertThat(fixture.readRows()).containsExactly("a", "b");
+  }
+
+  /** Selects every PUT but the creation of a state, which no condition can tie to one table. */
+  private boolean isDelayedWrite(Operation operation, Location location) {
+    return operation == Operation.PUT
+        && !(location.getName().endsWith("state") && fixture.store.headObject(location).isEmpty());
   }
 
   /** A store that ignores the condition of a delete applies it to any pointer. */
