@@ -7,3 +7,13 @@
   A job that has waited discards what it read ahead. If it requires its client, it accepts a poll of the last 500 ms, as a retry does; otherwise each would hold the queue until its next poll.
 - **Cost:** A job behind N slow commits waits up to 2N s. Other processes, such as Spark drivers, still race with the coordinator.
 - **Test:** `CommitQueueTest`.
+
+One coordinator, one store node and one worker of four slots ran on a shared machine with a load average of 64 to 151, so the times are noisy. The versions alternated four times, and every table had each job's row once.
+
+| Workload | Before | After |
+|---|---|---|
+| 200 appends at once | 60, 122, 64, 71 s | 30, 67, 54, 28 s |
+| 64 appends from 8 clients, with `requiresClient` | 13, 20, 19, 15 s | 10, 12, 10, 5 s |
+| One append at a time, median of 40 | 272, 496, 378, 314 ms | 305, 556, 385, 271 ms |
+
+A single job sends the same requests as before. A queued commit still takes its round trips and rewrites the table's metadata; joining several jobs in one pointer update would change the protocol.
