@@ -272,6 +272,43 @@ class InferredTypeTest extends AssignmentTestBase {
   }
 
   @Test
+  void valueStaysStoredThroughLateralValues() throws IOException {
+    writeFeed("csv", "id,a,b\n1,10.25,1.10\n2,3.5,1.1\n");
+    String sql =
+        "INSERT INTO ns.t (id, name, %s) SELECT id, name, x FROM feed, LATERAL (VALUES ('a', a), ('b', b)) l(name, x);";
+    run(
+        "CREATE TABLE ns.t (id INT, name VARCHAR, code VARCHAR, amount DECIMAL(9, 1), exact DECIMAL(9, 2))");
+
+    assertThatThrownBy(() -> run(sql.formatted("amount")))
+        .hasMessageContaining("'amount' has the value 10.25,");
+    assertThat(run(sql.formatted("code") + "SELECT code FROM ns.t ORDER BY id, name"))
+        .isEqualTo("[[10.25], [1.10], [3.5], [1.1]]");
+    assertThat(run(sql.formatted("exact") + "SELECT sum(exact) FROM ns.t")).isEqualTo("[[15.95]]");
+  }
+
+  @Test
+  void storedTextLosesNoSuffixOfItsTime() {
+    run(
+        """
+        CREATE TABLE ns.t (ts TIMESTAMP, d DATE);
+        CREATE TABLE ns.s AS SELECT '2027-01-13' || suffix AS text, suffix FROM unnest([
+          ' 10:30:00', 'T10:30:00Z', ' 10:30:00.000 UTC', ' 10:30:00+00:00', ' 10:30:00 AM',
+          ' 10:30:00 PM', ' 10:30:00 EST', ' 12:30:00 AM', '  10:30']) u(suffix)""");
+    String sql = "INSERT INTO ns.t (%s) SELECT text FROM ns.s WHERE %s;";
+
+    for (String suffix : List.of(" 10:30:00 PM", " 10:30:00 EST", " 12:30:00 AM", "  10:30")) {
+      String column = suffix.startsWith("  ") ? "d" : "ts";
+      assertThatThrownBy(() -> run(sql.formatted(column, "suffix = '" + suffix + "'")))
+          .hasMessageContaining("cannot store without loss");
+    }
+    assertThat(
+            run(
+                sql.formatted("ts", "NOT regexp_matches(suffix, 'PM|EST|12|  ')")
+                    + "SELECT ts::VARCHAR, count(*) FROM ns.t GROUP BY ALL"))
+        .isEqualTo("[[2027-01-13 10:30:00, 5]]");
+  }
+
+  @Test
   void lambdaComputesValueFromNumbers() throws IOException {
     writeFeed("jsonl", "{\"items\": [{\"v\": 9.5}, {\"v\": 10.25}]}\n");
     run("CREATE TABLE ns.t (amounts DECIMAL(9, 1)[], codes VARCHAR[])");

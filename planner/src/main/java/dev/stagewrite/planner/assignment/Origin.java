@@ -5,6 +5,8 @@ import dev.stagewrite.planner.source.text.TextSchema;
 import dev.stagewrite.sql.analysis.BoundType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +44,17 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
 
   static boolean startsWith(List<String> path, List<String> prefix) {
     return path.size() >= prefix.size() && path.subList(0, prefix.size()).equals(prefix);
+  }
+
+  /** Returns {@code origins} with a computed value in place of each that is not stored. */
+  static Set<Origin> keepOnlyStored(Set<Origin> origins) {
+    return origins.stream()
+        .map(
+            origin ->
+                origin.isStored()
+                    ? origin
+                    : new Origin(Kind.COMPUTED, List.of(), origin.position, origin.isText))
+        .collect(Collectors.toSet());
   }
 
   boolean isStored() {

@@ -137,8 +137,9 @@ final class OriginTracer {
           columnsByCte.getOrDefault(
               ((BoundOperator.CteScan) operator.detail()).cteIndex(), List.of());
       case LOGICAL_DUMMY_SCAN -> List.of(Set.of());
-      // Only a projection reads these, and it takes their columns as computed.
-      case LOGICAL_EXPRESSION_GET, LOGICAL_PIVOT -> List.of();
+      case LOGICAL_EXPRESSION_GET -> traceRows((BoundOperator.ValueRows) operator.detail(), values);
+      // Only a projection reads this, and it takes its columns as computed.
+      case LOGICAL_PIVOT -> List.of();
       case LOGICAL_ORDER_BY, LOGICAL_TOP_N -> {
         values.forEach(operandOrigins::addAll);
         yield row;
@@ -166,6 +167,18 @@ final class OriginTracer {
     }
     // A lateral table function passes on the outer values, which follow its argument.
     return concatColumns(result, arguments.stream().skip(1).toList());
+  }
+
+  /** The constants and casts of a VALUES list count as computed. */
+  private List<Set<Origin>> traceRows(BoundOperator.ValueRows detail, List<Set<Origin>> values) {
+    if (values.stream().flatMap(Set::stream).noneMatch(Origin::isStored)) {
+      return List.of();
+    }
+    List<List<Set<Origin>>> rows = new ArrayList<>();
+    for (int start = 0; start < values.size(); start += detail.columnCount()) {
+      rows.add(values.subList(start, start + detail.columnCount()));
+    }
+    return combineBranches(rows).stream().map(Origin::keepOnlyStored).toList();
   }
 
   private List<Set<Origin>> traceJoin(

@@ -28,6 +28,13 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
   private static final String LONG_FRACTION_PATTERN = "\"\\s*:\\s*-?\\d[\\d.]{16}";
   private static final String OFFSET_PATTERN = ":\\d\\d[.\\d]*\\s*(UTC|GMT)?[-+][0:]*[1-9]";
 
+  /** DuckDB ignores a word after a time, such as PM or the name of a zone. */
+  private static final String SUFFIX_PATTERN = "(?i):\\d.*[a-z]";
+
+  /** The suffixes that do not change the time before them. */
+  private static final String NEUTRAL_SUFFIX_PATTERN =
+      "(?i)(:\\d[-+\\d:.\\s]*(Z|(Etc/)?(UTC|GMT))([-+][0:]+)?|(^|[\\sT\"])((0?[1-9]|1[01]):[\\d:.]+\\s*AM|12:[\\d:.]+\\s*PM))\\s*\"?$";
+
   /** Returns the SQL of {@code value}, which has {@code type}, in the column's type. */
   String formatValue(String value, SqlType type) {
     String name = Let.formatName(0);
@@ -291,16 +298,28 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
     }
     String pattern =
         switch (target.getKind()) {
-          case DATE -> "\\d[ T][0:.]*[1-9]|" + OFFSET_PATTERN;
+          case DATE -> "\\d(\\s+|T)[0:.]*[1-9]|" + OFFSET_PATTERN;
           case TIME -> "\\d-\\d+-\\d|" + SUBMICROSECOND_PATTERN + "|" + OFFSET_PATTERN;
           case TIMESTAMP -> SUBMICROSECOND_PATTERN + "|" + OFFSET_PATTERN;
           case TIMESTAMP_NS -> OFFSET_PATTERN;
           case TIMESTAMPTZ -> SUBMICROSECOND_PATTERN;
           default -> "";
         };
-    return pattern.isEmpty()
-        ? ""
-        : " AND NOT regexp_matches(%s, %s)".formatted(text, Sql.quoteLiteral(pattern));
+    if (pattern.isEmpty()) {
+      return "";
+    }
+    String condition = " AND NOT " + formatMatch(text, pattern);
+    return target.getKind() == Kind.TIMESTAMPTZ
+        ? condition
+        : "%s AND (NOT %s OR %s)"
+            .formatted(
+                condition,
+                formatMatch(text, SUFFIX_PATTERN),
+                formatMatch(text, NEUTRAL_SUFFIX_PATTERN));
+  }
+
+  private static String formatMatch(String text, String pattern) {
+    return "regexp_matches(%s, %s)".formatted(text, Sql.quoteLiteral(pattern));
   }
 
   /** Returns the significant digits of the number {@code text}, which any rounding changes. */

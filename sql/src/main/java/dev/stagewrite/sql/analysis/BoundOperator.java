@@ -114,6 +114,9 @@ public record BoundOperator(
     }
   }
 
+  /** A VALUES list, whose rows are the operator's expressions, one after another. */
+  public record ValueRows(int columnCount) implements Detail {}
+
   /** UNION, EXCEPT or INTERSECT. */
   public record SetDetail(boolean isAll) implements Detail {}
 

@@ -72,6 +72,8 @@ final class BoundPlanReader {
         node.skipKeys("grouping_sets", "grouping_functions", "distinct_validity");
         yield new BoundOperator.Grouping(readExpressions(node, "groups"));
       }
+      case LOGICAL_EXPRESSION_GET ->
+          new BoundOperator.ValueRows(node.readRaw("expressions").path(0).size());
       case LOGICAL_DISTINCT ->
           new BoundOperator.Deduplication(
               node.readText("distinct_type").equals("DISTINCT_ON"),
