@@ -221,7 +221,7 @@ record PublishedStatements(Environment environment, SqlRequest script) {
       boolean isScriptFinished,
       boolean shouldRestart,
       boolean mayHaveBeenSkipped) {
-    JobKey key = new JobKey(location, getJobs(location, number).findCurrentId());
+    JobKey key = new JobKey(location, getJobs(location, number).resolveCurrentId());
     Table table = openTable(location);
     // The state stays COMMITTING for a moment after the version is published.
     findState(location, key.jobId());

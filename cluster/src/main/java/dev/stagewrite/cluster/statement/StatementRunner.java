@@ -71,12 +71,7 @@ record StatementRunner(
                   "Statement %d must finish before statement %d starts", earlier, number);
             });
     try {
-      return runWithRetries(
-              submission,
-              submission
-                  .script()
-                  .selectStatement(chooseJobId(submission), statements.get(number - 1)),
-              progress)
+      return runWithRetries(submission, statements.get(number - 1), progress)
           .withLast(number == statements.size());
     } catch (StagewriteException e) {
       throw statements.size() == 1 || e.getCode() == ErrorCode.STORE_UNAVAILABLE
@@ -111,13 +106,13 @@ record StatementRunner(
 
   /** Starts again after a failure that another runner of the script may have caused. */
   private StatementResult runWithRetries(
-      SqlSubmission submission, SqlRequest request, ScriptProgress progress) {
+      SqlSubmission submission, String text, ScriptProgress progress) {
     int number = submission.statementNumber();
     while (true) {
       boolean wasDecided = progress.isDecided(number);
       boolean wasFinished = progress.hasFinished(number);
       try {
-        return runText(submission, request, progress);
+        return runText(submission, text, progress);
       } catch (CommitModeConflictException e) {
         awaitJobEnd(e.getKey());
         progress.readState();
@@ -152,12 +147,12 @@ record StatementRunner(
     }
   }
 
-  private StatementResult runText(
-      SqlSubmission submission, SqlRequest request, ScriptProgress progress) {
+  private StatementResult runText(SqlSubmission submission, String text, ScriptProgress progress) {
     int number = submission.statementNumber();
     if (progress.hasFinished(number)) {
       return describeEarlierRun(submission, progress);
     }
+    SqlRequest request = submission.script().selectStatement(chooseJobId(submission), text);
     WarehouseChange startedChange =
         progress.getState().statementNumber() == number ? progress.findChange() : null;
     StatementPlan plan =

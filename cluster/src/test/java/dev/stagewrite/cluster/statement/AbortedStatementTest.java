@@ -8,13 +8,17 @@ import dev.stagewrite.cluster.api.SqlService;
 import dev.stagewrite.cluster.api.SqlSubmission;
 import dev.stagewrite.cluster.api.StatementResult;
 import dev.stagewrite.core.maintenance.VersionManager;
+import dev.stagewrite.core.table.Table;
 import dev.stagewrite.query.statement.SqlRequest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart replaces the jobs of a script that were aborted before it began, and no others. */
 class AbortedStatementTest extends StatementTestBase {
@@ -106,6 +110,39 @@ class AbortedStatementTest extends StatementTestBase {
     restartScript(script);
 
     assertThat(selectRows("FROM longest.t ORDER BY a")).isEqualTo("[[0], [1], [2]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementIsNotRepeatedAfterTheLossOfItsStates(boolean isExpired) throws IOException {
+    String name = "lost_" + isExpired;
+    SqlRequest script = createFailingScript(name, name);
+    Table table = getTable(name + "/t");
+    List<String> jobIds = List.of(name + "-2", name + "-2.attempt2", name + "-2.attempt3");
+    for (String jobId : jobIds.subList(0, 2)) {
+      assertThatThrownBy(() -> restartScript(script)).hasMessageContaining("Could not convert");
+      cluster.abortJob(new JobKey(table.getLocation(), jobId));
+    }
+    runSql("UPDATE " + name + ".s SET a = '2'");
+    restartScript(script);
+    runSql("INSERT INTO " + name + ".t VALUES (3)");
+    if (isExpired) {
+      new VersionManager(table).expireVersions(Duration.ZERO, 1, /* isDryRun= */ false);
+    }
+    Files.delete(getRecord(script));
+    for (String jobId : jobIds) {
+      Files.delete(table.getLayout().getJobState(jobId).toPath());
+    }
+
+    if (isExpired) {
+      assertThatThrownBy(() -> runScript(script)).hasMessageContaining("already published");
+    } else {
+      assertThat(runScript(script).job().isAlreadyCommitted()).isTrue();
+      Files.delete(table.getLayout().getJobState(jobIds.get(2)).toPath());
+      assertThat(runScript(script).job().isAlreadyCommitted()).isTrue();
+    }
+
+    assertThat(selectRows("FROM " + name + ".t ORDER BY a")).isEqualTo("[[0], [1], [2], [3]]");
   }
 
   /** dbt restarts every append, and continues under another id after an abort. */
