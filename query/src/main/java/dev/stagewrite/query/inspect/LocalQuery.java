@@ -9,7 +9,6 @@ import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.Optimizers;
 import dev.stagewrite.engine.PhysicalSettings;
 import dev.stagewrite.engine.ScratchDirectory;
-import dev.stagewrite.engine.Sql;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.PinnedInput;
 import dev.stagewrite.input.fetch.FetchedInput;
@@ -19,6 +18,7 @@ import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ScanSource;
 import dev.stagewrite.plan.StagePlan;
 import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.sql.analysis.ResultColumns;
 import dev.stagewrite.sql.order.UndividedQueries;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.SqlLexer;
@@ -93,7 +93,7 @@ final class LocalQuery {
   /** Binds the query over empty tables. Invalid SQL fails here, before anything is fetched. */
   List<Column> describeColumns() {
     return readColumns(
-        createEmptyInputs(), Map.of(), () -> engine.describeQuery(Sql.formatSubquery(sql)));
+        createEmptyInputs(), Map.of(), () -> ResultColumns.describeResult(engine, sql));
   }
 
   private List<PinnedInput> createEmptyInputs() {
@@ -180,7 +180,7 @@ final class LocalQuery {
           String rowsSql = QueryResult.formatGuardedSource(engine, sql) + limitClause;
           PhysicalSettings.chooseSettings(engine, rowsSql, Optimizers.ALLOWED)
               .applySettings(engine);
-          sink.writeRows(engine, rowsSql, engine.describeQuery(Sql.formatSubquery(sql)));
+          sink.writeRows(engine, rowsSql, ResultColumns.describeResult(engine, sql));
           return sink;
         });
   }

@@ -6,6 +6,7 @@ import dev.stagewrite.engine.Optimizers;
 import dev.stagewrite.engine.PhysicalSettings;
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.engine.type.SqlType;
+import dev.stagewrite.sql.analysis.ResultColumns;
 import dev.stagewrite.sql.guard.RangeJoinGuard;
 import dev.stagewrite.sql.order.AggregateOrderGuard;
 import java.math.BigInteger;
@@ -25,7 +26,7 @@ public record QueryResult(
     List<Column> columns, List<Map<String, @Nullable Object>> rows, boolean isTruncated) {
   /** Runs one SELECT statement and reads at most {@code rowLimit} rows. */
   static QueryResult read(Engine engine, String sql, int rowLimit) {
-    return read(engine, sql, engine.describeQuery(Sql.formatSubquery(sql)), rowLimit);
+    return read(engine, sql, ResultColumns.describeResult(engine, sql), rowLimit);
   }
 
   /** As above, for a statement that returns {@code columns} or their text. */

@@ -19,6 +19,7 @@ import dev.stagewrite.planner.request.QueryRequest;
 import dev.stagewrite.planner.source.InputResolver;
 import dev.stagewrite.planner.statement.StatementBinder;
 import dev.stagewrite.sql.analysis.AnalysisContext;
+import dev.stagewrite.sql.analysis.ResultColumns;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.Placeholders;
@@ -103,7 +104,9 @@ public record StatementDescriber(Environment environment, PlanningEngineCache en
                       engine,
                       query.sql(),
                       readInputColumns(engine, query),
-                      RewritePipeline::describeQuery);
+                      context ->
+                          ResultColumns.describeResult(
+                              engine, RewritePipeline.rewriteQuery(context).getSql()));
                 }));
   }
 
