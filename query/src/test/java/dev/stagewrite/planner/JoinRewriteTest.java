@@ -78,7 +78,7 @@ class JoinRewriteTest {
         "unit LIKE 's%' AND code::INTEGER = w",
         "unit <> 'us' AND code::INTEGER BETWEEN 20 AND 90 AND v >= w",
         "unit = 's' AND sqrt(if(unit = 's', w, -1)) > 5",
-        "v % 2 = 0 AND v = w AND code::INTEGER > 50"
+        "unit IN ('s', 'm') AND code::INTEGER = 50"
       })
   void antiJoinEvaluatesNoConditionForAnExcludedRow(String condition) {
     fixture.compareAllMethods(

@@ -2,6 +2,7 @@ package dev.stagewrite.sql.relation;
 
 import dev.stagewrite.engine.Sql;
 import dev.stagewrite.sql.analysis.ExpressionFailures;
+import dev.stagewrite.sql.analysis.Expressions;
 import dev.stagewrite.sql.statement.SqlLexer;
 import dev.stagewrite.sql.statement.Token;
 import dev.stagewrite.sql.statement.TokenReader;
@@ -170,20 +171,37 @@ public final class SqlPrinter {
   }
 
   /**
-   * In a RIGHT_ANTI join, unlike in the ANTI join that it stands for, DuckDB evaluates the operands
-   * of a comparison on the returned side for all its rows. A call stays a residual predicate, which
-   * only sees pairs.
+   * In a RIGHT_ANTI join, unlike in the ANTI join that it stands for, DuckDB evaluates a comparison
+   * with a constant for all returned rows. If it can fail, that side's conditions that cannot fail
+   * guard it. It stays a key, because a residual predicate would be tested for each pair.
    */
   private static String formatJoinCondition(Join join, Expression condition) {
-    boolean mustStayResidual =
-        join.type() == JoinType.RIGHT_ANTI
-            && !join.keys().isEmpty()
-            && join.right().listColumns().containsAll(condition.getColumns())
-            && condition
-                .findTree(SqlExpression.class)
-                .filter(ExpressionFailures::canFail)
-                .isPresent();
-    return mustStayResidual ? "coalesce(" + condition.getSql() + ", false)" : condition.getSql();
+    if (join.type() != JoinType.RIGHT_ANTI
+        || join.keys().isEmpty()
+        || !join.right().listColumns().containsAll(condition.getColumns())
+        || condition
+            .findTree(Comparison.class)
+            .filter(
+                tree ->
+                    !Expressions.readsColumn(tree.left()) || !Expressions.readsColumn(tree.right()))
+            .filter(ExpressionFailures::canFail)
+            .isEmpty()) {
+      return condition.getSql();
+    }
+    String guard =
+        formatConjunction(
+            join.conditions().stream()
+                .filter(term -> join.right().listColumns().containsAll(term.getColumns()))
+                .filter(
+                    term ->
+                        term.findTree(SqlExpression.class)
+                            .filter(tree -> !ExpressionFailures.canFail(tree))
+                            .isPresent())
+                .map(Expression::getSql));
+    return guard.isEmpty()
+        ? condition.getSql()
+        : "(CASE WHEN %s THEN CASE WHEN %s THEN 1 END END = 1)"
+            .formatted(guard, condition.getSql());
   }
 
   /** Returns the conjunction of {@code terms}. Unlike AND, CASE skips a row's later terms. */
