@@ -47,6 +47,10 @@ class JsonNumberGuardTest {
           j[key]                                    | 0.10
           j.o.l[length(key) - 3]                    | 0.00000010
           [j[key] FOR x IN [1]]                     | [0.10]
+          [j.o.l[n] FOR n IN [0]]                   | [0.00000010]
+          [j['o']['l'][0] FOR n IN [0]]             | [0.00000010]
+          j['o'].l[0]                               | 0.00000010
+          [j][1].o.l[-3]                            | 0.00000010
           j ->> 'a b'                               | 1E3
           j ->> 'note'                              | "fee": 1.50
           j -> 'code'                               | "1.50"
@@ -164,8 +168,6 @@ class JsonNumberGuardTest {
           abs(s.n)           | abs(s.n)      | 12345678901234567.89
           part.documents[1]  | part.documents[1].fee | 0.10
           part.document      | part.document.fee | 0.10
-          j.fee              | j.fee         | 0.10
-          j[key]             | j[key]        | 0.10
           """)
   void lambdaReadsGroupKey(String key, String value, String expectedText) {
     String sql =

@@ -45,7 +45,7 @@ public final class CapturedValues {
   }
 
   /** Returns whether each name in {@code expression} reads a column of a table. */
-  public boolean readsOnlyColumns(SqlExpression expression) {
+  private boolean readsOnlyColumns(SqlExpression expression) {
     return expression.findNodes(ColumnReference.class).stream()
         .allMatch(name -> findColumn(name).isPresent());
   }

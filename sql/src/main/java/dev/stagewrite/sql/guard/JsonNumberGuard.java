@@ -68,6 +68,8 @@ public final class JsonNumberGuard {
         .getBoundForms()
         .matchExpressions(JsonNumberGuard::isLookup)
         .forEach((node, bound) -> lookups.put(node, Lookup.of(bound)));
+    new IdentityHashMap<>(lookups)
+        .forEach((node, lookup) -> addInnerLookups(lookups, node, requireNonNull(lookup.bound)));
     // The plan has no location for a call in a lambda, or for the inner operators of a -> b -> c.
     for (Call call : context.findNodes(Call.class)) {
       if (call.getName().matches(TEXT_FUNCTIONS + "|" + JSON_FUNCTIONS) && hasSingleResult(call)) {
@@ -102,6 +104,23 @@ public final class JsonNumberGuard {
       }
     }
     return editor.rewriteEntries(lookups, (node, lookup) -> rewriteNode(editor, node, lookup));
+  }
+
+  /** The plan does not locate a dot between two subscripts, but it is the outer one's operand. */
+  private static void addInnerLookups(
+      IdentityHashMap<SqlExpression, Lookup> lookups, SqlExpression node, BoundExpression bound) {
+    if (isExtraction(node)
+        && node.listChildren().get(0) instanceof SqlExpression inner
+        && isExtraction(inner)
+        && isLookup(bound.getOperand(0))
+        && lookups.putIfAbsent(inner, Lookup.of(bound.getOperand(0))) == null) {
+      addInnerLookups(lookups, inner, bound.getOperand(0));
+    }
+  }
+
+  private static boolean isExtraction(SqlExpression node) {
+    return node.isOperation(OperationType.ARRAY_EXTRACT)
+        || node.isOperation(OperationType.STRUCT_EXTRACT);
   }
 
   /** Returns null unless {@code node} is a lookup. Its path decides whether it returns a list. */
@@ -192,7 +211,7 @@ public final class JsonNumberGuard {
         : Optional.empty();
   }
 
-  static boolean isLookup(BoundExpression bound) {
+  private static boolean isLookup(BoundExpression bound) {
     return bound.operands().size() == 2 && bound.isCall(TEXT_FUNCTIONS + "|" + JSON_FUNCTIONS);
   }
 
@@ -213,8 +232,7 @@ public final class JsonNumberGuard {
     }
     BoundExpression bound = requireNonNull(lookup.bound);
     String path = bound.getOperand(1).getConstantText();
-    if (node.isOperation(OperationType.ARRAY_EXTRACT)
-        || node.isOperation(OperationType.STRUCT_EXTRACT)) {
+    if (isExtraction(node)) {
       // DuckDB converts a constant subscript to a path, and passes a computed one unchanged.
       return rewriteLookup(
           editor,

@@ -27,8 +27,7 @@ import java.util.stream.Stream;
 /**
  * Keeps the numbers that a dot or a subscript in a lambda reads from JSON. The plan does not locate
  * those lookups, so the operand of each dot and subscript is marked if its type is JSON. A lookup
- * that is known to read no JSON, or that repeats a located one, stays unchanged, because it can be
- * a key of GROUP BY.
+ * that is known to read no JSON stays unchanged, because it can be a key of GROUP BY.
  */
 final class JsonSubscriptGuard {
   private static final String CONTAINER = Let.formatName(0) + "_container";
@@ -65,13 +64,10 @@ final class JsonSubscriptGuard {
             .collect(Collectors.toSet());
     QueryEditor editor = new QueryEditor(context);
     CapturedValues captures = new CapturedValues(context);
-    Set<SqlExpression> locatedLookups =
-        context.getBoundForms().matchExpressions(JsonNumberGuard::isLookup).keySet();
+
     for (Lambda lambda : lambdas) {
       for (SqlExpression node : lambda.body().findNodes(SqlExpression.class)) {
-        if (locatedLookups.contains(node) && captures.readsOnlyColumns(node)) {
-          continue;
-        }
+
         if (node instanceof ColumnReference name && name.path().size() > 1) {
           int nameCount =
               captures
