@@ -5,8 +5,10 @@ import dev.stagewrite.core.storage.Location;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Runs the commits of each table one at a time, in order, so that they do not race for its pointer.
@@ -21,6 +23,9 @@ final class CommitQueue {
 
   /** The first commit of each queue has started. No queue is empty. */
   private final Map<Location, Queue<Commit>> queuesByTable = new HashMap<>();
+
+  /** The tables whose queue has had a timeout. */
+  private final Set<Location> delayedTables = new HashSet<>();
 
   /** One job's commit. An instance is submitted once. */
   interface Commit {
@@ -45,13 +50,32 @@ final class CommitQueue {
     tasks.scheduleOnce(
         Duration.ZERO,
         () -> {
-          tasks.scheduleOnce(EXCLUSION_TIMEOUT, () -> startSuccessor(table, commit));
+          tasks.scheduleOnce(EXCLUSION_TIMEOUT, () -> handleTimeout(table, commit));
           try {
             commit.runCommit(wasQueued);
           } finally {
             startSuccessor(table, commit);
           }
         });
+  }
+
+  /**
+   * The second timeout of a queue starts all its commits, so that the delays of many slow ones do
+   * not add up.
+   */
+  private synchronized void handleTimeout(Location table, Commit commit) {
+    Queue<Commit> queue = queuesByTable.get(table);
+    if (queue != null && commit.equals(queue.peek()) && !delayedTables.add(table)) {
+      queue.stream().skip(1).forEach(waiting -> startCommit(table, waiting, /* wasQueued= */ true));
+      removeQueue(table);
+    } else {
+      startSuccessor(table, commit);
+    }
+  }
+
+  private void removeQueue(Location table) {
+    queuesByTable.remove(table);
+    delayedTables.remove(table);
   }
 
   /** Only the first call for {@code commit} has an effect. */
@@ -62,7 +86,7 @@ final class CommitQueue {
     }
     queue.remove();
     if (queue.isEmpty()) {
-      queuesByTable.remove(table);
+      removeQueue(table);
     } else {
       startCommit(table, queue.element(), /* wasQueued= */ true);
     }

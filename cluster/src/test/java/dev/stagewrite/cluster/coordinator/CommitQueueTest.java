@@ -14,6 +14,7 @@ import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.planner.request.QueryRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -32,6 +33,7 @@ class CommitQueueTest extends SubmissionTestBase {
 
   private final Queue<Runnable> timeouts = new ConcurrentLinkedQueue<>();
   private final AtomicInteger pointerUpdateCount = new AtomicInteger();
+  private final List<JobSubmission> submissions = new ArrayList<>();
   private QueryBackend backend;
   private JobManager jobs;
   private Worker worker;
@@ -84,13 +86,15 @@ class CommitQueueTest extends SubmissionTestBase {
     awaitVersion(createAppend("shared", "first"));
     pointerUpdate = new RequestGate(Operation.PUT, POINTER_PATH);
     blocked = createAppend("shared", "blocked");
-    jobs.submitJob(blocked);
+    stageJob(blocked);
     waitUntil(pointerUpdate.reached::isDone);
   }
 
   @AfterEach
   void stopJobs() {
-    pointerUpdate.opened.complete(null);
+    gates.forEach(gate -> gate.opened.complete(null));
+    submissions.forEach(
+        submission -> waitUntil(() -> jobs.awaitProgress(submission.toKey()).hasEnded()));
     worker.close();
     jobs.stopManager();
     backend.close();
@@ -124,6 +128,27 @@ class CommitQueueTest extends SubmissionTestBase {
   }
 
   @Test
+  void commitWaitsForAtMostTwoTimeouts() {
+    List<RequestGate> listWrites = new ArrayList<>();
+    for (String jobId : List.of("a", "b", "c")) {
+      // Only a commit writes a manifest list.
+      listWrites.add(new RequestGate(Operation.PUT, "/shared/metadata/" + jobId + "/snap-"));
+      stageJob(createAppend("shared", jobId));
+    }
+    JobSubmission last = createAppend("shared", "last");
+    stageJob(last);
+    // A job is COMMITTING just before it enters the queue.
+    awaitVersion(createAppend("other", "a"));
+
+    List.copyOf(timeouts).forEach(Runnable::run);
+    waitUntil(() -> listWrites.stream().anyMatch(gate -> gate.reached.isDone()));
+    List.copyOf(timeouts).forEach(Runnable::run);
+
+    waitUntil(() -> jobs.awaitProgress(last.toKey()).hasEnded());
+    assertThat(awaitVersion(last)).isEqualTo(2);
+  }
+
+  @Test
   void jobThatIsAbortedInTheQueueIsSkipped() {
     JobSubmission aborted = createAppend("shared", "aborted");
     JobSubmission last = createAppend("shared", "last");
@@ -143,6 +168,7 @@ class CommitQueueTest extends SubmissionTestBase {
   }
 
   private void stageJob(JobSubmission submission) {
+    submissions.add(submission);
     jobs.submitJob(submission);
     waitUntil(
         () -> {
