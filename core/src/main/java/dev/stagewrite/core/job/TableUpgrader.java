@@ -1,15 +1,22 @@
 package dev.stagewrite.core.job;
 
+import dev.stagewrite.core.ErrorCode;
+import dev.stagewrite.core.StagewriteException;
 import dev.stagewrite.core.table.Table;
 import dev.stagewrite.core.table.TableHead;
 import dev.stagewrite.core.table.TableLayout;
 import dev.stagewrite.core.table.WriterVersion;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.iceberg.Snapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Completes the records of a table that only releases before 0.4.0 have written (rule 28). */
 public final class TableUpgrader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableUpgrader.class);
+
   /** A metadata file can be large. */
   private static final int METADATA_CONCURRENCY = 4;
 
@@ -46,7 +53,6 @@ public final class TableUpgrader {
       return;
     }
     Map<String, Snapshot> expiredSnapshots = new ConcurrentSkipListMap<>();
-    PointerHistory history = new PointerHistory(table);
     table
         .getEnvironment()
         .parallelism()
@@ -58,7 +64,7 @@ public final class TableUpgrader {
                     .getLayout()
                     .findPointerValue(table.locateFile(entry.file()))
                     .filter(value -> !WriterVersion.hasVersion(value))
-                    .flatMap(history::findHead)
+                    .flatMap(value -> findEarlierHead(table, head, value))
                     .stream()
                     .flatMap(earlier -> earlier.metadata().snapshots().stream())
                     .filter(snapshot -> head.metadata().snapshot(snapshot.snapshotId()) == null)
@@ -79,5 +85,21 @@ public final class TableUpgrader {
                     head);
           }
         });
+  }
+
+  /** A table that release 0.4.0 has updated stays writable, so its corrupt file counts as lost. */
+  private static Optional<TableHead> findEarlierHead(Table table, TableHead head, String value) {
+    try {
+      return new PointerHistory(table).findHead(value);
+    } catch (StagewriteException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA || WriterVersion.admitsEarlierReleases(head)) {
+        throw e;
+      }
+      LOGGER.warn(
+          "table={} has a corrupt file in its metadata log: {}",
+          table.getLocation(),
+          e.getMessage());
+      return Optional.empty();
+    }
   }
 }

@@ -132,6 +132,20 @@ class RestoreTest {
   }
 
   @Test
+  void corruptFileInTheMetadataLogOfPreviousReleaseBlocksNoCommit() {
+    fixture.commitJob("first", APPEND, "a");
+    fixture.commitJob("second", OVERWRITE, "b");
+    ReleasedFormat.downgradeTable(fixture);
+    String oldValue = fixture.table.loadHead().pointerValue();
+    new VersionManager(fixture.table).expireVersions(Duration.ZERO, 1, false);
+    ReleasedFormat.downgradeHeadToVersion3(fixture);
+    fixture.table.writeFile(
+        fixture.table.getLayout().getMetadataFile(oldValue), "{".getBytes(UTF_8));
+
+    assertThat(fixture.commitJob("third", APPEND, "c").version()).isEqualTo(3);
+  }
+
+  @Test
   void restoredPointerOfPreviousReleaseIsNotUpdatedWhileListingFails() {
     fixture.commitJob("first", APPEND, "a");
     fixture.commitJob("second", APPEND, "b");
