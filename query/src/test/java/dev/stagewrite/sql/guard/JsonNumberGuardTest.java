@@ -49,6 +49,7 @@ class JsonNumberGuardTest {
           [j[key] FOR x IN [1]]                     | [0.10]
           [j.o.l[n] FOR n IN [0]]                   | [0.00000010]
           [j['o']['l'][0] FOR n IN [0]]             | [0.00000010]
+          [x[lower('FEE')] FOR x IN [j]]            | [0.10]
           j['o'].l[0]                               | 0.00000010
           [j][1].o.l[-3]                            | 0.00000010
           j ->> 'a b'                               | 1E3

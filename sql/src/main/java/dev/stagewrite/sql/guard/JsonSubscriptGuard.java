@@ -42,8 +42,7 @@ final class JsonSubscriptGuard {
   private JsonSubscriptGuard() {}
 
   static AnalysisContext rewriteQuery(AnalysisContext context) {
-    if (!context.hasNode(Lambda.class, Lambda::hasKeyword)
-        || !context.getPlan().hasExpression(JsonSubscriptGuard::isSubscript)) {
+    if (!context.hasNode(Lambda.class, Lambda::hasKeyword) || !mayHaveSubscript(context)) {
       return context;
     }
     IdentityHashMap<SqlExpression, UnaryOperator<SqlExpression>> targets = new IdentityHashMap<>();
@@ -87,6 +86,19 @@ final class JsonSubscriptGuard {
       }
     }
     return editor.rewriteEntries(targets, (node, rewriter) -> rewriter.apply(node));
+  }
+
+  /** DuckDB folds a computed constant subscript to a path that an arrow could have too. */
+  private static boolean mayHaveSubscript(AnalysisContext context) {
+    return context.getPlan().hasExpression(JsonSubscriptGuard::isSubscript)
+        || (context.hasNode(Operation.class, JsonSubscriptGuard::hasComputedConstantKey)
+            && context.getPlan().hasExpression(bound -> bound.isCall("json_extract")));
+  }
+
+  private static boolean hasComputedConstantKey(Operation node) {
+    return node.isOperation(OperationType.ARRAY_EXTRACT)
+        && !(node.operands().get(1) instanceof Literal)
+        && !Expressions.readsColumn(node.operands().get(1));
   }
 
   private static boolean isSubscript(BoundExpression bound) {
