@@ -5,6 +5,7 @@
 - **Cause:** A checkpoint truncates its lineage, so the write's plan is that of a union with an unrelated checkpoint.
 - **Fix:** RDD ids grow, so a checkpoint can hold the rows of any RDD with a lower id, and of no other. An irreproducible cached DataFrame that is older than a checkpoint of the query is [pinned](../spark-recomputation.md),
   and refused only after a real loss. Spark does not count the computations of a persisted RDD, so a query that reads one and a later checkpoint is refused.
+- **What failed:** The first fix missed a cache that the query reads through another cache, as an independent tester (a model) showed. Such a nested cache is now guarded too (`refusesALostCacheBelowAnotherCacheAndBehindACheckpoint`).
 - **Cost:** That refusal also hits a checkpoint that is unrelated to the RDD. `localCheckpoint()` on the RDD's DataFrame avoids it.
 - **Options:** Spark's status store names the RDDs of a checkpoint's job, but drops old jobs, and cannot tell a lazy checkpoint's ancestors from its siblings.
 - **Test:** `CacheRecomputationTest.refusesTwoComputationsOfACacheAndItsCheckpoint` and `refusesAPersistedRddThatALaterCheckpointMayHold` published without the fix.

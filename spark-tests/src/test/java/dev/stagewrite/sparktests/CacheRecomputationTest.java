@@ -306,6 +306,22 @@ final class CacheRecomputationTest {
     assertPublished(base.where("flag").localCheckpoint().union(base.where("NOT flag")));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesALostCacheBelowAnotherCacheAndBehindACheckpoint(boolean isLost) {
+    Dataset<Row> base = createFlaggedCache();
+    int baseId = getLastPersistedId();
+    Dataset<Row> query = base.where("flag").localCheckpoint().union(base.where("NOT flag").cache());
+
+    if (isLost) {
+      removePartition(baseId);
+      assertRefused(query);
+    } else {
+      assertPublished(query);
+      assertPublished(query);
+    }
+  }
+
   @Test
   void refusesAPersistedRddThatALaterCheckpointMayHold() {
     Dataset<Row> earlier = spark.range(2000).toDF().localCheckpoint();

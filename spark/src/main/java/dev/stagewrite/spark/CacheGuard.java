@@ -109,8 +109,8 @@ final class CacheGuard {
   }
 
   /**
-   * Returns the caches that the query or its RDDs scan, and each nested one that has several scans
-   * or is pinned below an unpinned one.
+   * Returns the caches that the query or its RDDs scan, and each nested one that has several scans,
+   * is pinned below an unpinned one, or may be behind a checkpoint.
    */
   @SuppressWarnings("ReferenceEquality") // Equal builders may hold different rows.
   private List<CachedRDDBuilder> listGuardedCaches(Set<RDD<?>> lineage) {
@@ -125,6 +125,7 @@ final class CacheGuard {
     Set<CachedRDDBuilder> guarded = Collections.newSetFromMap(new IdentityHashMap<>());
     Set<CachedRDDBuilder> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     guarded.addAll(outermost);
+    int lastCheckpointId = PlanNodes.findLastCheckpointId(lineage);
     Deque<CachedRDDBuilder> pending = new ArrayDeque<>(outermost);
     while (!pending.isEmpty()) {
       CachedRDDBuilder cache = pending.pop();
@@ -132,7 +133,16 @@ final class CacheGuard {
         for (CachedRDDBuilder nested :
             CachedDataFrames.listScannedCaches(cache.cachedPlan()).toList()) {
           pending.push(nested);
-          if (isPinned(nested) && !isPinned(cache)) {
+          // cacheByBuffers omits a cache that the user has unpersisted.
+          boolean mayBeBehindCheckpoint =
+              CachedDataFrames.findBuffers(nested)
+                      .filter(
+                          buffers ->
+                              buffers.id() < lastCheckpointId
+                                  && cacheByBuffers.containsKey(buffers))
+                      .isPresent()
+                  && !CachedDataFrames.isReproducible(nested.logicalPlan());
+          if (mayBeBehindCheckpoint || (isPinned(nested) && !isPinned(cache))) {
             guarded.add(nested);
           }
         }

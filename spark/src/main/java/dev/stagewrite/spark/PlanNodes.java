@@ -49,6 +49,11 @@ final class PlanNodes {
             });
   }
 
+  /** Returns the highest id of a checkpoint, or -1. It can hold the rows of any lower id. */
+  static int findLastCheckpointId(Set<RDD<?>> lineage) {
+    return lineage.stream().filter(RDD::isCheckpointed).mapToInt(RDD::id).max().orElse(-1);
+  }
+
   /** Returns the RDDs that the plan scans, and their ancestors. */
   static Set<RDD<?>> listInputRdds(LogicalPlan plan) {
     Deque<RDD<?>> pending = new ArrayDeque<>(listScannedRdds(plan).toList());

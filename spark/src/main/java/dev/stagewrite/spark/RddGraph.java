@@ -60,9 +60,7 @@ final class RddGraph {
     if (lineage.stream().noneMatch(RddGraph::isRecomputedAfterLoss)) {
       return;
     }
-    RddGraph graph =
-        new RddGraph(
-            lineage.stream().filter(RDD::isCheckpointed).mapToInt(RDD::id).max().orElse(-1));
+    RddGraph graph = new RddGraph(PlanNodes.findLastCheckpointId(lineage));
     graph.addScans(QueryWriter.planQuery(session, query).executedPlan(), 1);
     // CacheGuard counts the computations of a cached DataFrame.
     graph.checkLineage(CachedDataFrames.mapBuffersToCaches(session).keySet());
