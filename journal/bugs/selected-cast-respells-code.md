@@ -33,6 +33,7 @@ so such a comparison does not count (`InferredTypeTest.comparisonWithTextWithout
 **Compared concatenations.** `MERGE ... ON t.key = 'x' || code` still inserted a key twice, and `SELECT f.* FROM feed f JOIN tariffs t ON t.code = f.code::VARCHAR` lost a match, because it also
 returned the number. Text that is tested for equality is a key, so `OriginTracer` now follows it through `||`, `concat` and `concat_ws`, and returning or grouping the number no longer exempts it.
 A key with an amount that is stored in a number column still loads (`mergesOnKeyWithAmountThatIsStoredAsNumber`). The cost is a refusal of such keys when their scales vary, and the check of each value.
+Another independent tester (a model) found that this also refused a label that a correlated subquery reads, because its decorrelation is an equality, and a search for duplicates. A concatenation that both operands get from one column is now no key.
 
 **Why the rest stays.** `md5(concat(id, amount))` and `'EUR ' || amount` of `12.5` beside `7.25` have the same statement and the same bytes as the code that is respelled. There are three outcomes:
 

@@ -47,6 +47,8 @@ class InferredTypeTest extends AssignmentTestBase {
       strings = {
         "SELECT count(*) FROM feed WHERE code::VARCHAR <> ''",
         "SELECT count(*) FROM feed WHERE concat(id, code) <> ''",
+        "SELECT count(*) FROM feed WHERE concat(id, code) IN (SELECT concat(id, code) FROM feed)",
+        "SELECT count(*) FROM (SELECT code || ' kg' AS label FROM feed), unnest(string_split(label, ','))",
         "SELECT count(*) FROM feed WHERE code::VARCHAR NOT IN ('', 'N/A')",
         "SELECT count(nullif(code::VARCHAR, '')::DOUBLE) FROM feed"
       })
@@ -205,27 +207,43 @@ class InferredTypeTest extends AssignmentTestBase {
         .isEqualTo("[[1, 1, 1], [1, 2, 2]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO ns.t SELECT *, 'dhl' FROM feed WHERE day = 1",
+        "CREATE TABLE ns.s AS FROM feed WHERE day = 1; INSERT INTO ns.t SELECT *, 'dhl' FROM ns.s",
+        "INSERT INTO ns.t (b, a, c, day) WITH f AS (FROM feed WHERE day = 1) SELECT a, b, c, day FROM f; UPDATE ns.t SET a = b, b = a WHERE day = 1"
+      })
+  void starGivesColumnsOfEveryDirectoryOneOrder(String sql) throws IOException {
+    writeDaysWithInsertedColumn();
+    run("CREATE TABLE ns.t AS SELECT *, 'ups' AS carrier FROM feed WHERE day = 0");
+
+    assertThat(run(sql + "; SELECT a, b, c FROM ns.t ORDER BY day"))
+        .isEqualTo("[[1, 2, null], [1, 2, 3]]");
+  }
+
   @Test
-  void insertOfStarAssignsColumnsOfEveryDirectoryAlike() throws IOException {
+  void insertOfStarKeepsOrderOfItsDirectoryOrIsRefused() throws IOException {
+    writeDaysWithInsertedColumn();
+    run(
+        "CREATE TABLE ns.t (a INT, c INT, b INT, day INT); CREATE TABLE ns.u (c INT, b INT, a INT, day INT)");
+
+    assertThat(run("INSERT INTO ns.t FROM feed WHERE day = 1; SELECT a, b, c FROM ns.t"))
+        .isEqualTo("[[1, 2, 3]]");
+    assertThatThrownBy(() -> run("INSERT INTO ns.u FROM feed WHERE day = 1"))
+        .hasMessageContaining("BY NAME");
+  }
+
+  /** The second day has a column between those of the first, and the third is damaged. */
+  private void writeDaysWithInsertedColumn() throws IOException {
     Path feed = Files.createTempDirectory(directory, "feed");
     List<String> rows =
-        List.of("{\"a\": 1, \"b\": 2, \"d\": 4}", "{\"a\": 1, \"c\": 3, \"b\": 2}", "{\"a\": ");
+        List.of("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}", "{\"a\": ");
     for (int day = 0; day < rows.size(); day++) {
       Files.writeString(
           Files.createDirectory(feed.resolve("day=" + day)).resolve("0.jsonl"), rows.get(day));
     }
     inputs = Map.of("feed", List.of(Location.of(feed)));
-
-    assertThat(
-            run(
-                """
-                CREATE TABLE ns.t AS FROM feed WHERE day = 0;
-                INSERT INTO ns.t FROM feed WHERE day = 1;
-                SELECT a, b, c FROM ns.t ORDER BY day"""))
-        .isEqualTo("[[1, 2, null], [1, 2, 3]]");
-    run("CREATE TABLE ns.u AS SELECT a, b, c, day FROM ns.t");
-    assertThatThrownBy(() -> run("INSERT INTO ns.u FROM feed WHERE day = 1"))
-        .hasMessageContaining("BY NAME");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.stagewrite.planner.assignment;
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.planner.source.text.TextSchema;
 import dev.stagewrite.sql.analysis.BoundType;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,7 +29,10 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
     RECAST,
     /** The text to which the query casts a stored value. It counts as computed. */
     FORMATTED,
-    /** A concatenation with the text of a stored value that is no text. It counts as computed. */
+    /**
+     * A concatenation with the text of a stored value that is no text, or the key of an equality
+     * that has such text. It counts as computed.
+     */
     CONCATENATED,
     LITERAL,
     COMPUTED
@@ -55,6 +59,23 @@ record Origin(Kind kind, List<String> path, List<String> position, boolean isTex
                     ? origin
                     : new Origin(Kind.COMPUTED, List.of(), origin.position, origin.isText))
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns {@code origins}, which are those of the {@code operands} of an equality. Text that all
+   * operands get from one column, as in a decorrelated subquery, has one scale, and is no key.
+   */
+  static Set<Origin> markKeys(Set<Origin> origins, List<Set<Origin>> operands) {
+    Set<Origin> marked = new HashSet<>(origins);
+    marked.removeIf(origin -> origin.kind == Kind.CONCATENATED);
+    origins.stream()
+        .filter(Origin::hasFormattedText)
+        .filter(origin -> !operands.stream().allMatch(operand -> operand.contains(origin)))
+        .forEach(
+            origin ->
+                marked.add(
+                    new Origin(Kind.CONCATENATED, origin.path, origin.position, origin.isText)));
+    return marked;
   }
 
   boolean isStored() {

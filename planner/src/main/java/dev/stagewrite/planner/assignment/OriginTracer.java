@@ -195,7 +195,7 @@ final class OriginTracer {
       if (condition.comparison().name().matches(".*(LESS|GREATER).*")) {
         operands.forEach(operandOrigins::addAll);
       } else {
-        equatedOrigins.add(compareValues(operands));
+        equatedOrigins.add(Origin.markKeys(compareValues(operands), operands));
       }
     }
     List<Set<Origin>> left = selectColumns(sides.get(0), join.outputIndexes().get(0));
@@ -509,7 +509,7 @@ final class OriginTracer {
       boolean dependsOnDigits =
           node.operands().stream().filter(OriginTracer::mayHaveDigits).count() > 1;
       equatedOrigins.add(
-          compareValues(operands).stream()
+          Origin.markKeys(compareValues(operands), operands).stream()
               .filter(origin -> dependsOnDigits || !origin.hasFormattedText())
               .collect(Collectors.toSet()));
     } else if (node.isCall("count")) {

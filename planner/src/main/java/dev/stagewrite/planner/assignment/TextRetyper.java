@@ -24,7 +24,6 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps an inferred type from changing text. A column or field of a CSV or JSON input that a
@@ -274,7 +273,7 @@ public final class TextRetyper {
     }
     Set<List<String>> unparsedPaths = new HashSet<>(nonJsonPaths);
     addPaths(tracer.getNullTestedOrigins(), unparsedPaths);
-    Set<Origin> outputOrigins = new HashSet<>();
+    Set<Origin> keyOrigins = new HashSet<>();
     for (int index = 0; index < tracer.getResultCount(); index++) {
       for (Origin origin : tracer.getResultOrigins(index)) {
         Optional<SqlType> target =
@@ -291,7 +290,7 @@ public final class TextRetyper {
                 ? parsedPaths
                 : unparsedPaths);
         if (target.filter(TextRetyper::isNumber).isEmpty()) {
-          outputOrigins.add(origin);
+          keyOrigins.add(origin);
         }
         if (target.isEmpty()) {
           addPaths(Set.of(origin), resultPaths);
@@ -316,21 +315,23 @@ public final class TextRetyper {
     Set<List<String>> joinedPaths = new HashSet<>();
     for (Set<Origin> origins : tracer.getEquatedOrigins()) {
       addPaths(origins, nonJsonPaths);
+      keyOrigins.addAll(origins);
       origins.stream()
           .collect(Collectors.groupingBy(Origin::position, Collectors.toSet()))
           .values()
           .forEach(operands -> addEquality(operands, joinedPaths));
     }
     // Text that is compared is a key. Text that is only written may be the label of an amount.
-    Stream.concat(
-            tracer.getEquatedOrigins().stream()
-                .flatMap(Set::stream)
-                .filter(Origin::hasFormattedText)
-                .filter(origin -> !newTypes.containsKey(origin.path())),
-            outputOrigins.stream()
-                .filter(origin -> origin.kind() == Origin.Kind.FORMATTED)
-                .filter(origin -> !overlapsAny(origin.path(), nonJsonPaths)))
+    keyOrigins.stream()
+        .filter(origin -> origin.kind() == Origin.Kind.FORMATTED)
         .map(Origin::path)
+        .filter(path -> isCode(path) && !overlapsAny(path, nonJsonPaths))
+        .forEach(canonicalPaths::add);
+    tracer.getEquatedOrigins().stream()
+        .flatMap(Set::stream)
+        .filter(origin -> origin.kind() == Origin.Kind.CONCATENATED)
+        .map(Origin::path)
+        .filter(path -> !newTypes.containsKey(path))
         .filter(this::isCode)
         .forEach(canonicalPaths::add);
     addPaths(tracer.getFormattedOrigins(), typedPaths);

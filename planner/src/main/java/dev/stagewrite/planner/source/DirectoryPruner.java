@@ -83,19 +83,19 @@ final class DirectoryPruner {
   }
 
   /**
-   * Returns {@code pass} unless the excluded files of one of {@code starNames} have further
-   * columns, and the query is valid with them.
+   * Returns {@code pass} unless the excluded files of one of {@code starNames} give it further
+   * columns or another order, and the query is valid with them.
    */
   private Pass addExcludedColumns(Pass pass, List<String> starNames) {
     Map<String, InputSource> sources = new TreeMap<>(pass.sources());
     for (String name : starNames) {
-      int columnCount = requireNonNull(sources.get(name)).getColumns().size();
+      List<String> columnNames = listColumnNames(requireNonNull(sources.get(name)));
       InvalidInputs.tryCompute(
               () ->
                   requireNonNull(inputs.get(name))
                       .openWithOtherColumns(requireNonNull(pass.directories().get(name))))
           .flatMap(source -> source)
-          .filter(source -> source.getColumns().size() > columnCount)
+          .filter(source -> !listColumnNames(source).equals(columnNames))
           .ifPresent(source -> sources.put(name, source));
     }
     if (sources.equals(pass.sources())) {
@@ -105,6 +105,10 @@ final class DirectoryPruner {
     return InvalidInputs.tryCompute(() -> planSources(pass.directories(), sources))
         .filter(this::excludesUnopenedDirectories)
         .orElseGet(() -> planSources(pass.directories(), pass.sources()));
+  }
+
+  private static List<String> listColumnNames(InputSource source) {
+    return source.getColumns().stream().map(Column::name).toList();
   }
 
   private boolean excludesUnopenedDirectories(Pass pass) {

@@ -172,8 +172,8 @@ public final class ParquetSource implements InputSource {
   }
 
   /**
-   * Adds the columns of the files that are not among {@code objects}. If one has a new name, all
-   * columns get the order that they have in {@code allObjects}.
+   * Adds the columns of the files that are not among {@code objects}. All columns get the order
+   * that they have in {@code allObjects}.
    */
   private void addOtherColumns(
       List<ObjectInfo> objects,
@@ -185,30 +185,23 @@ public final class ParquetSource implements InputSource {
         new FooterSummarizer(environment)
             .describeReadableFiles(
                 allObjects.stream().filter(object -> !opened.contains(object)).toList());
-    long nameCount = countNames(storedColumns);
     addCompatibleColumns(otherFiles, directories, storedColumns);
-    if (countNames(storedColumns) > nameCount) {
-      Map<Location, FileSchema> schemasByFile = new HashMap<>();
-      Stream.concat(files.stream(), otherFiles.stream())
-          .filter(file -> file.rowCount() > 0)
-          .forEach(file -> schemasByFile.put(file.file().location(), file.schema()));
-      Set<FileSchema> visitedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
-      Map<String, Integer> indexesByName = new HashMap<>();
-      allObjects.stream()
-          .flatMap(object -> Stream.ofNullable(schemasByFile.get(object.location())))
-          .filter(visitedSchemas::add)
-          .flatMap(fileSchema -> fileSchema.fields().stream())
-          .forEach(
-              field ->
-                  indexesByName.putIfAbsent(SqlTypes.foldName(field.name()), indexesByName.size()));
-      storedColumns.sort(
-          Comparator.comparing(
-              stored -> indexesByName.getOrDefault(foldName(stored), indexesByName.size())));
-    }
-  }
-
-  private static long countNames(List<MergedSchema.StoredColumn> storedColumns) {
-    return storedColumns.stream().map(ParquetSource::foldName).distinct().count();
+    Map<Location, FileSchema> schemasByFile = new HashMap<>();
+    Stream.concat(files.stream(), otherFiles.stream())
+        .filter(file -> file.rowCount() > 0)
+        .forEach(file -> schemasByFile.put(file.file().location(), file.schema()));
+    Set<FileSchema> visitedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    Map<String, Integer> indexesByName = new HashMap<>();
+    allObjects.stream()
+        .flatMap(object -> Stream.ofNullable(schemasByFile.get(object.location())))
+        .filter(visitedSchemas::add)
+        .flatMap(fileSchema -> fileSchema.fields().stream())
+        .forEach(
+            field ->
+                indexesByName.putIfAbsent(SqlTypes.foldName(field.name()), indexesByName.size()));
+    storedColumns.sort(
+        Comparator.comparing(
+            stored -> indexesByName.getOrDefault(foldName(stored), indexesByName.size())));
   }
 
   private static String foldName(MergedSchema.StoredColumn stored) {

@@ -67,7 +67,7 @@ public record TextSchema(
 
   /**
    * Returns this JSON schema with the further keys in a sample of the readable {@code allFiles},
-   * except {@code directoryColumns}. If there is one, all columns get the order of that sample.
+   * except {@code directoryColumns}. All columns get the order of that sample.
    */
   public TextSchema addOtherColumns(
       Environment environment,
@@ -84,14 +84,7 @@ public record TextSchema(
         .forEach(column -> columnsByName.put(SqlTypes.foldName(column.name()), column));
     directoryColumns.forEach(column -> columnsByName.remove(SqlTypes.foldName(column.name())));
     columns.forEach(column -> columnsByName.put(SqlTypes.foldName(column.name()), column));
-    return columnsByName.size() == columns.size()
-        ? this
-        : new TextSchema(
-            List.copyOf(columnsByName.values()),
-            ambiguities,
-            dialects,
-            textReasons,
-            traits,
-            header);
+    return new TextSchema(
+        List.copyOf(columnsByName.values()), ambiguities, dialects, textReasons, traits, header);
   }
 }
