@@ -324,6 +324,13 @@ class InferredTypeTest extends AssignmentTestBase {
                 sql.formatted("ts", "NOT regexp_matches(suffix, 'PM|EST|12|  ')")
                     + "SELECT ts::VARCHAR, count(*) FROM ns.t GROUP BY ALL"))
         .isEqualTo("[[2027-01-13 10:30:00, 5]]");
+    assertThat(
+            run(
+                """
+                CREATE TABLE ns.u AS FROM (VALUES ('2027-01-14 00:30:00 AM'), ('2027-01-14 14:30:00 PM'));
+                INSERT INTO ns.t (ts) FROM ns.u;
+                SELECT hour(ts) FROM ns.t WHERE day(ts) = 14 ORDER BY ts"""))
+        .isEqualTo("[[0], [14]]");
   }
 
   @Test

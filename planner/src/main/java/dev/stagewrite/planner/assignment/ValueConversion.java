@@ -33,7 +33,7 @@ record ValueConversion(Column column, Set<Origin> origins, Map<String, List<Colu
 
   /** The suffixes that do not change the time before them. */
   private static final String NEUTRAL_SUFFIX_PATTERN =
-      "(?i)(:\\d[-+\\d:.\\s]*(Z|(Etc/)?(UTC|GMT))([-+][0:]+)?|(^|[\\sT\"])((0?[1-9]|1[01]):[\\d:.]+\\s*AM|12:[\\d:.]+\\s*PM))\\s*\"?$";
+      "(?i)(:\\d[-+\\d:.\\s]*(Z|(Etc/)?(UTC|GMT))([-+][0:]+)?|(^|[\\sT\"])((0?\\d|1[01]):[\\d:.]+\\s*AM|(1[2-9]|2[0-3]):[\\d:.]+\\s*PM))\\s*\"?$";
 
   /** Returns the SQL of {@code value}, which has {@code type}, in the column's type. */
   String formatValue(String value, SqlType type) {
