@@ -699,7 +699,24 @@ def test_published_job_id_keeps_the_columns_of_a_later_one(project):
     for day in "1232":
         project.run_dbt("run --select days", day)
 
-    assert project.read_rows("days", "day, column_3") == [(1, None), (2, None), (3, 5)]
+    # The repetition adds its own column_2 again, without values.
+    assert project.read_rows("days") == [(1, None, None), (2, None, None), (3, 5, None)]
+
+
+def test_known_issue_published_job_id_repeats_after_its_key_was_widened(project):
+    write_incremental(
+        project,
+        "days",
+        "job_id=var('day'), job_key='day', on_schema_change='sync_all_columns'",
+        "SELECT {{ var('day') }}::{{ 'BIGINT' if var('day') == '3' else 'INTEGER' }} AS day",
+    )
+    for day in "123":
+        project.run_dbt("run --select days", day)
+
+    with pytest.raises(AssertionError, match="script with other text"):
+        project.run_dbt("run --select days", "2")
+
+    assert project.read_rows("days") == [(1,), (2,), (3,)]
 
 
 def test_known_issue_pre_hook_continues_after_its_skipped_write(project):

@@ -337,6 +337,25 @@ final class CacheRecomputationTest {
   }
 
   @Test
+  void knownIssueCheckpointAndItsClearedCacheAreOneComputation(@TempDir Path directory) {
+    Dataset<Row> base = createFlaggedCache();
+    Dataset<Row> flagged = base.where("flag").localCheckpoint();
+    Dataset<Row> other = addFlag(spark.range(0, 2000, 1, 2).toDF()).cache();
+    other.count();
+    // This loss makes the connector clear both caches.
+    Dataset<Row> ids =
+        addLoss(other.where("flag"), getLastPersistedId(), directory)
+            .union(other.where("NOT flag"));
+    assertPublished(base.join(ids.select("id"), "id"));
+
+    createWriter(flagged.union(base.where("NOT flag")), "overwrite").save(table.toString());
+
+    Row counts = readTable(spark, table).selectExpr("count(*)", "count(DISTINCT id)").first();
+    assertThatThrownBy(() -> assertThat(counts).hasToString("[2000,2000]"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void knownIssueBroadcastAndItsSourceAreOneComputation() {
     Dataset<Row> base = toDataFrame(createFlaggedRows());
     int baseId = getLastPersistedId();
