@@ -9,3 +9,5 @@
   Every other container keeps the test at run time, so a lambda still cannot read a key that is itself a dot on JSON; `->>` works.
 - **Tried and failed:** Also skipping a JSON lookup that the plan locates. Inside the guard of an outer subscript it lost that location, so another tester (a model) saw `[doc.items[i].price FOR i IN ...]` round.
 - **Test:** `JsonNumberGuardTest.lambdaReadsPathFromAlias` and `lambdaReadsGroupKey`.
+- **Still open:** `knownIssueGuardKeepsEveryGroupKey` has the keys that are still refused: a dot on JSON that a lambda, a subquery or a longer path reads, and a subscript on text in a lambda.
+  The guard of [computed constants](computed-json-subscript-rounds-number.md) extended the last to `code[1 + 0]` beside an arrow; that refusal was preferred to rounded numbers.

@@ -179,6 +179,20 @@ class JsonNumberGuardTest {
     assertThat(evaluateQuery(sql.formatted(value, key))).containsExactly(expectedText);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT [concat(j.fee, x) FOR x IN [1]] FROM t GROUP BY j.fee",
+        "SELECT [concat(key[1 + 0], x) FOR x IN [1]], max(j -> 'fee') FROM t GROUP BY key[1 + 0]",
+        "SELECT j.o.n FROM t GROUP BY j.o",
+        "SELECT (SELECT j.fee) FROM t GROUP BY j.fee"
+      })
+  void knownIssueGuardKeepsEveryGroupKey(String sql) {
+    assertThat(engine.query(sql, row -> row.getString(1))).hasSize(1);
+    assertThatThrownBy(() -> evaluateQuery(sql))
+        .hasMessageContaining("must appear in the GROUP BY");
+  }
+
   private static List<String> evaluateExpression(String expression) {
     return evaluateQuery(
         "SELECT (%s)::VARCHAR FROM (SELECT j, {'a': j -> 'o'} AS part FROM t)"
