@@ -673,7 +673,8 @@ def test_pre_hook_deletes_no_rows_of_a_published_job_id(cluster, project):
 def test_pre_hook_deletes_no_rows_that_were_appended_after_a_restore(cluster, project):
     hook = "{% if is_incremental() %} DELETE FROM {{ this }} WHERE day = {{ var('day') }} {% endif %}"
     options = f"job_id=var('day'), pre_hook={json.dumps(hook)}"
-    write_incremental(project, "days", options, "SELECT {{ var('day') }} AS day")
+    sql = "SELECT {{ var('day') }} AS day"
+    write_incremental(project, "days", options, sql)
     table = f"s3://warehouse/{project.schema}/days"
     backup = f"{table}_backup"
     project.run_dbt("run --select days", "1")
@@ -686,6 +687,12 @@ def test_pre_hook_deletes_no_rows_that_were_appended_after_a_restore(cluster, pr
         project.run_dbt("run --select days", "2")
 
     assert project.read_rows("days") == [(1,), (2,)]
+
+    # The script of this id has no key check, so it must not append for a job_key.
+    project.run_sql(f"DROP TABLE {project.schema}.days")
+    cluster.run_command("copy", "--table", backup, "--to", table)
+    write_incremental(project, "days", "job_id=var('day'), job_key='day'", sql)
+    assert "other text" in project.run_dbt("run --select days", "2", expected_status=1)
 
 
 def test_published_job_id_keeps_the_columns_of_a_later_one(project):

@@ -64,10 +64,11 @@
       {% do stagewrite_change_rows(script) %}
     {% else %}
       {% do write(script) %}
-      {% set append = adapter.try_append_once if is_single_job_build and config.get("job_key") else adapter.append_once %}
+      {% set append = adapter.try_append_once
+        if is_single_job_build and config.get("job_key") and adapter.is_append_published(job_id, relation | string, build_id) else adapter.append_once %}
       {% set response = append(script, job_id, relation | string, build_id) %}
       {% if response is none %}
-        {# If this job_id ran before the model had a job_key, its script has no key check. #}
+        {# If this job_id was published before the model had a job_key, its script has no key check. #}
         {% set script = stagewrite_format_append(relation, sql) %}
         {% set response = adapter.append_once(script, job_id, relation | string, build_id) %}
       {% endif %}
