@@ -1,6 +1,6 @@
 # `SELECT *` omitted a column that only excluded directories have
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Open** for an input whose files insert a column before others, restore one, or reorder them.
 
 **Symptom.** `FROM feed WHERE day = 1` lacked the column `note` of `day=2`. With a filter on a stored column, it had `note`, and only NULLs in it. No value was lost.
 
@@ -8,7 +8,7 @@
 and one file for each directory [misses later files](../directory-pruning.md). The bug was first left open for that cost, and because a damaged file of another day must not stop a load.
 
 **Fix.** `StarChecker` binds the query with one more column in the input. If that changes the result's columns, the planner reads every excluded Parquet footer, or a sample of all
-JSON files, and skips what it cannot read, for which one DuckDB has no result at all. It plans again only if there is a further column or another order, so other feeds keep their plans and types.
+JSON files, and skips what it cannot read, for which one DuckDB has no result at all. It plans again only if there is a further column, so other feeds keep their plans and types.
 If the query is invalid with that column, as a positional `UNION` can be, the first plan stands. The files of a CSV input must have the same columns, so none is read.
 
 | Statement | Reads the excluded files |
@@ -26,10 +26,18 @@ If the query is invalid with that column, as a positional `UNION` can be, the fi
 - Putting the further columns last. A table that was created from a day with `a, b` would get `a, b, c`, and a positional `INSERT` of a day with `a, c, b` would swap two columns.
   That swap existed already for a table that was created without a filter. Such an `INSERT` now fails its first planning pass, and gets the order of the whole input or is refused.
 
-**Too narrow at first.** The first version took the whole input's order only with a further column. Another independent tester (a model) showed that the day `a, b` then gave `a, b, c`, and the day `a, c, b` its
-own order, so a `UNION ALL` or an `INSERT` through a staging table swapped two columns. Now every such star has the whole input's order, as in DuckDB. That changes the order which release 0.4.0 gave
-the second day. The check of an `INSERT` was also defeated by one unnamed constant, and refused named columns beside any star. It now reverses the input's columns to find those that a star supplies.
+**Two versions swapped columns,** as another independent tester (a model) showed with the days `a, b` and `a, c, b`. The whole input has the order `a, b, c`.
+
+| Version | Wrong rows |
+|---|---|
+| The whole input's order, if there is a further column | The second day kept its own order, so a `UNION ALL` or a staging table swapped `b` and `c` |
+| That order for every star that defines columns | A write into an existing table reads no excluded file, so `EXCEPT`, a row in `NOT IN`, or an `INSERT` after a renaming still swapped them |
+| That order for every statement (not built) | A table that release 0.4.0 created from the second day would silently get swapped columns after the upgrade |
+
+So `ColumnOrder` checks that every selection of the files has one order, and otherwise no column is added. A missing column of NULLs is the smaller fault.
+The check of an `INSERT` was at first defeated by one unnamed constant, and refused named columns beside any star. It now reverses the input's columns to find those that a star supplies.
 
 A struct's fields still come from the opened files, like every other type.
 
 **Test.** `DirectoryPruningTest.starHasColumnsOfExcludedFilesInInputOrder` and `InferredTypeTest.starGivesColumnsOfEveryDirectoryOneOrder`.
+`known-issues/excluded_directory_hides_column.py` shows what remains.

@@ -215,7 +215,7 @@ class InferredTypeTest extends AssignmentTestBase {
         "INSERT INTO ns.t (b, a, c, day) WITH f AS (FROM feed WHERE day = 1) SELECT a, b, c, day FROM f; UPDATE ns.t SET a = b, b = a WHERE day = 1"
       })
   void starGivesColumnsOfEveryDirectoryOneOrder(String sql) throws IOException {
-    writeDaysWithInsertedColumn();
+    writeDays("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"b\": 2, \"c\": 3}");
     run("CREATE TABLE ns.t AS SELECT *, 'ups' AS carrier FROM feed WHERE day = 0");
 
     assertThat(run(sql + "; SELECT a, b, c FROM ns.t ORDER BY day"))
@@ -223,8 +223,17 @@ class InferredTypeTest extends AssignmentTestBase {
   }
 
   @Test
+  void starAddsNoColumnThatAnotherDirectoryWouldSwap() throws IOException {
+    writeDays("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}");
+    run("CREATE TABLE ns.t AS FROM feed WHERE day = 0; ALTER TABLE ns.t RENAME b TO renamed");
+
+    assertThatThrownBy(() -> run("INSERT INTO ns.t FROM feed WHERE day = 1"))
+        .hasMessageContaining("4 values for the 3 columns");
+  }
+
+  @Test
   void insertOfStarKeepsOrderOfItsDirectoryOrIsRefused() throws IOException {
-    writeDaysWithInsertedColumn();
+    writeDays("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}");
     run(
         "CREATE TABLE ns.t (a INT, c INT, b INT, day INT); CREATE TABLE ns.u (c INT, b INT, a INT, day INT)");
 
@@ -234,11 +243,10 @@ class InferredTypeTest extends AssignmentTestBase {
         .hasMessageContaining("BY NAME");
   }
 
-  /** The second day has a column between those of the first, and the third is damaged. */
-  private void writeDaysWithInsertedColumn() throws IOException {
+  /** Writes a day for each row, and then a damaged one. */
+  private void writeDays(String firstRow, String secondRow) throws IOException {
     Path feed = Files.createTempDirectory(directory, "feed");
-    List<String> rows =
-        List.of("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}", "{\"a\": ");
+    List<String> rows = List.of(firstRow, secondRow, "{\"a\": ");
     for (int day = 0; day < rows.size(); day++) {
       Files.writeString(
           Files.createDirectory(feed.resolve("day=" + day)).resolve("0.jsonl"), rows.get(day));

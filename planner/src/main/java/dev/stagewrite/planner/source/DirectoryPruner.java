@@ -84,18 +84,20 @@ final class DirectoryPruner {
 
   /**
    * Returns {@code pass} unless the excluded files of one of {@code starNames} give it further
-   * columns or another order, and the query is valid with them.
+   * columns, and the query is valid with them. If the order of the columns depends on the opened
+   * files, a statement that reads no excluded file would pair them differently, so none is added.
    */
   private Pass addExcludedColumns(Pass pass, List<String> starNames) {
     Map<String, InputSource> sources = new TreeMap<>(pass.sources());
     for (String name : starNames) {
-      List<String> columnNames = listColumnNames(requireNonNull(sources.get(name)));
+      int columnCount = requireNonNull(sources.get(name)).getColumns().size();
       InvalidInputs.tryCompute(
               () ->
                   requireNonNull(inputs.get(name))
                       .openWithOtherColumns(requireNonNull(pass.directories().get(name))))
           .flatMap(source -> source)
-          .filter(source -> !listColumnNames(source).equals(columnNames))
+          .filter(
+              source -> source.hasStableColumnOrder() && source.getColumns().size() > columnCount)
           .ifPresent(source -> sources.put(name, source));
     }
     if (sources.equals(pass.sources())) {
@@ -105,10 +107,6 @@ final class DirectoryPruner {
     return InvalidInputs.tryCompute(() -> planSources(pass.directories(), sources))
         .filter(this::excludesUnopenedDirectories)
         .orElseGet(() -> planSources(pass.directories(), pass.sources()));
-  }
-
-  private static List<String> listColumnNames(InputSource source) {
-    return source.getColumns().stream().map(Column::name).toList();
   }
 
   private boolean excludesUnopenedDirectories(Pass pass) {

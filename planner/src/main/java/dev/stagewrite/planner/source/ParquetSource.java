@@ -18,6 +18,7 @@ import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueRange;
 import dev.stagewrite.planner.source.FooterSummarizer.DescribedFile;
 import dev.stagewrite.planner.source.FooterSummarizer.FileSchema;
+import dev.stagewrite.planner.source.text.ColumnOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,6 +45,7 @@ public final class ParquetSource implements InputSource {
   private final List<DescribedFile> files;
   private final MergedSchema schema;
   private final int excludedFileCount;
+  private final boolean hasStableColumnOrder;
   private final Set<Location> locations;
   private final Set<Location> roots;
   private final Environment environment;
@@ -96,9 +98,9 @@ public final class ParquetSource implements InputSource {
       files.removeIf(file -> file.rowCount() == 0);
     }
     List<MergedSchema.StoredColumn> storedColumns = listStoredColumns(allFiles);
-    if (!schemaObjects.isEmpty()) {
-      addOtherColumns(objects, schemaObjects, directories, storedColumns);
-    }
+    hasStableColumnOrder =
+        !schemaObjects.isEmpty()
+            && addOtherColumns(objects, schemaObjects, directories, storedColumns);
     schema =
         new MergedSchema(
             name, storedColumns, options.keepsNanoseconds(), summarizer.getSubmicrosecondNames());
@@ -173,9 +175,9 @@ public final class ParquetSource implements InputSource {
 
   /**
    * Adds the columns of the files that are not among {@code objects}. All columns get the order
-   * that they have in {@code allObjects}.
+   * that they have in {@code allObjects}. Returns whether that order is stable.
    */
-  private void addOtherColumns(
+  private boolean addOtherColumns(
       List<ObjectInfo> objects,
       List<ObjectInfo> allObjects,
       DirectoryColumns directories,
@@ -186,26 +188,18 @@ public final class ParquetSource implements InputSource {
             .describeReadableFiles(
                 allObjects.stream().filter(object -> !opened.contains(object)).toList());
     addCompatibleColumns(otherFiles, directories, storedColumns);
+    ColumnOrder order = new ColumnOrder();
     Map<Location, FileSchema> schemasByFile = new HashMap<>();
     Stream.concat(files.stream(), otherFiles.stream())
         .filter(file -> file.rowCount() > 0)
         .forEach(file -> schemasByFile.put(file.file().location(), file.schema()));
-    Set<FileSchema> visitedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
-    Map<String, Integer> indexesByName = new HashMap<>();
     allObjects.stream()
         .flatMap(object -> Stream.ofNullable(schemasByFile.get(object.location())))
-        .filter(visitedSchemas::add)
-        .flatMap(fileSchema -> fileSchema.fields().stream())
         .forEach(
-            field ->
-                indexesByName.putIfAbsent(SqlTypes.foldName(field.name()), indexesByName.size()));
-    storedColumns.sort(
-        Comparator.comparing(
-            stored -> indexesByName.getOrDefault(foldName(stored), indexesByName.size())));
-  }
-
-  private static String foldName(MergedSchema.StoredColumn stored) {
-    return SqlTypes.foldName(stored.node().name());
+            fileSchema ->
+                order.addFile(fileSchema.fields().stream().map(FieldNode::name).toList()));
+    storedColumns.sort(Comparator.comparing(stored -> order.getIndex(stored.node().name())));
+    return order.isStable();
   }
 
   /** Adds those columns of {@code otherFiles} that conflict with none of {@code storedColumns}. */
@@ -411,6 +405,11 @@ public final class ParquetSource implements InputSource {
                     findPartialPaths(
                         path + "." + child.name(), child.type(), count, countsByPath)));
     return counts;
+  }
+
+  @Override
+  public boolean hasStableColumnOrder() {
+    return hasStableColumnOrder;
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueRange;
+import dev.stagewrite.planner.source.text.ColumnOrder;
 import dev.stagewrite.planner.source.text.TextSchema;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,6 +48,7 @@ public final class TextSource implements InputSource {
 
   private final TextOptions options;
   private final int excludedFileCount;
+  private final boolean hasStableColumnOrder;
   private final TextSchema schema;
   private final TextFormat format;
   private final List<Column> columns;
@@ -74,13 +76,16 @@ public final class TextSource implements InputSource {
     this.options = options;
     excludedFileCount = directories.countFiles() - objects.size();
     List<InputFile> plainFiles = objects.stream().map(file -> toInputFile(file, options)).toList();
+    ColumnOrder order = new ColumnOrder();
     schema =
         TextSchema.inferSchema(environment, options, plainFiles)
             .addOtherColumns(
                 environment,
                 options,
                 schemaObjects.stream().map(file -> toInputFile(file, options)).toList(),
-                directories.getColumns());
+                directories.getColumns(),
+                order);
+    hasStableColumnOrder = !schemaObjects.isEmpty() && order.isStable();
     // No query reads an ambiguous column, so none of its values makes a row malformed.
     List<Column> checkedColumns =
         schema.columns().stream()
@@ -129,6 +134,7 @@ public final class TextSource implements InputSource {
     this.columns = columns;
     options = source.options;
     excludedFileCount = source.excludedFileCount;
+    hasStableColumnOrder = source.hasStableColumnOrder;
     this.schema = schema;
     this.format = format;
     files = source.files;
@@ -456,6 +462,11 @@ public final class TextSource implements InputSource {
   @Override
   public List<Column> getColumns() {
     return columns;
+  }
+
+  @Override
+  public boolean hasStableColumnOrder() {
+    return hasStableColumnOrder;
   }
 
   @Override

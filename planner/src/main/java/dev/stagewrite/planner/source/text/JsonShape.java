@@ -75,15 +75,21 @@ final class JsonShape {
     column = parent == null || depth == 1 ? this : parent.column;
   }
 
-  /** {@code skipsFailures} omits the parts that are damaged or archived. */
-  static TextSchema inferSchema(TextOptions options, TextSampler sampler, boolean skipsFailures) {
+  /**
+   * {@code skipsFailures} omits the parts that are damaged or archived. {@code order} gets the keys
+   * of each other part.
+   */
+  static TextSchema inferSchema(
+      TextOptions options, TextSampler sampler, boolean skipsFailures, ColumnOrder order) {
     JsonShape rows = new JsonShape(null);
     sampler
         .readParts(sampler.listParts(), file -> samplePart(sampler, file))
         .forEachRemaining(
             part -> {
               try {
-                rows.addShape(part.get());
+                JsonShape shape = part.get();
+                order.addFile(shape.fields.keySet());
+                rows.addShape(shape);
               } catch (StagewriteException e) {
                 if (!skipsFailures || !e.getCode().isConclusive()) {
                   throw e;

@@ -61,25 +61,28 @@ public record TextSchema(
     TextSampler sampler = new TextSampler(environment, options, files);
     return switch (options.kind()) {
       case CSV -> new CsvSchemaBuilder(options).buildSchema(sampler);
-      case JSON -> JsonShape.inferSchema(options, sampler, /* skipsFailures= */ false);
+      case JSON ->
+          JsonShape.inferSchema(options, sampler, /* skipsFailures= */ false, new ColumnOrder());
     };
   }
 
   /**
    * Returns this JSON schema with the further keys in a sample of the readable {@code allFiles},
-   * except {@code directoryColumns}. All columns get the order of that sample.
+   * except {@code directoryColumns}. All columns get the order of that sample, which {@code order}
+   * records.
    */
   public TextSchema addOtherColumns(
       Environment environment,
       TextOptions options,
       List<InputFile> allFiles,
-      List<Column> directoryColumns) {
+      List<Column> directoryColumns,
+      ColumnOrder order) {
     if (allFiles.isEmpty() || options.kind() != TextFormat.Kind.JSON) {
       return this;
     }
     TextSampler sampler = new TextSampler(environment, options, allFiles);
     Map<String, Column> columnsByName = new LinkedHashMap<>();
-    JsonShape.inferSchema(options, sampler, /* skipsFailures= */ true)
+    JsonShape.inferSchema(options, sampler, /* skipsFailures= */ true, order)
         .columns()
         .forEach(column -> columnsByName.put(SqlTypes.foldName(column.name()), column));
     directoryColumns.forEach(column -> columnsByName.remove(SqlTypes.foldName(column.name())));
