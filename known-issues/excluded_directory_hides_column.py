@@ -1,4 +1,4 @@
-"""SELECT * omits a column that only excluded files have, before their other columns.
+"""SELECT * omits a column that only the files of excluded directories have.
 
 Control: the filter selects the same row by a stored column.
 """
@@ -8,7 +8,7 @@ from support.scenario import IS_CONTROL, directory
 from support.tables import load_table, write_parquet
 
 write_parquet(directory / "feed/day=1/0.parquet", "SELECT 1 AS id")
-write_parquet(directory / "feed/day=2/0.parquet", "SELECT 'late' AS note, 2 AS id")
+write_parquet(directory / "feed/day=2/0.parquet", "SELECT 2 AS id, 'late' AS note")
 table = directory / "table"
 run_checked(
     "run",

@@ -44,3 +44,5 @@ Another independent tester (a model) found that this also refused a label that a
 | Print `12.50` | The text changes only on a night whose largest scale differs |
 
 The second outcome causes the duplicate in every such feed to prevent it in a few, and nothing in a table records which spelling its keys have. So the third stays, and a declared type removes the dependence.
+
+Independent testers (models) also saw the text respelled as a key of a map, a group or a partition, in `IN [list]`, under a collation, and in an `IN` whose subquery unites the same concatenation with other keys. Those are open.

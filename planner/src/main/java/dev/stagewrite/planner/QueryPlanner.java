@@ -254,7 +254,6 @@ public final class QueryPlanner {
         request.inputs(),
         request.inputVersions(),
         query.outline(),
-        query.definesColumns(),
         inputs ->
             EmptyColumnTypes.planWithFallback(
                 identity,

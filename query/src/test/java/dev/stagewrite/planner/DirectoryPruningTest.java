@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stagewrite.core.job.Job;
-import dev.stagewrite.core.job.WriteMode;
 import dev.stagewrite.core.storage.InterceptingObjectStore;
 import dev.stagewrite.core.storage.InterceptingObjectStore.Operation;
 import dev.stagewrite.core.storage.Location;
@@ -49,7 +48,6 @@ class DirectoryPruningTest extends QueryTestBase {
   @ValueSource(
       strings = {
         ONE_DAY_SQL,
-        "SELECT r.* FROM range(5) r JOIN (FROM events) e ON range = id AND e.day = '2027-01-02'",
         "WITH e AS (FROM events) SELECT id FROM e WHERE e.day = DATE '2027-01-03' - 1 AND id > 0",
         "SELECT id + 1 AS next_id, count(*) AS n FROM events WHERE day = '2027-01-02' GROUP BY next_id HAVING n > 0 ORDER BY n",
         "SELECT id FROM range(5) JOIN events e ON range = id AND e.day IN ('2027-01-02', '2030-01-01')"
@@ -218,65 +216,6 @@ class DirectoryPruningTest extends QueryTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "FROM notes WHERE day = 2",
-        "WITH n AS (FROM notes) SELECT n.* EXCLUDE (day) FROM n WHERE day = 2",
-        "SELECT * LIKE '%o%' FROM notes WHERE day = 2",
-        "SELECT count(COLUMNS('o')) FROM notes WHERE day = 2",
-        "FROM notes WHERE day = 9"
-      })
-  void starHasColumnsOfExcludedFilesInInputOrder(String sql) {
-    writeNotes();
-
-    for (String format : List.of("parquet", "json")) {
-      Job job = openNotesJob(sql, format);
-      fixture.runJob(job, 1);
-
-      fixture.assertSameRows(job.getTable(), sql);
-    }
-  }
-
-  @Test
-  void starKeepsOpenedColumnsIfQueryIsInvalidWithOthers() {
-    writeNotes();
-
-    Job job = openNotesJob("FROM notes WHERE day = 2 UNION ALL SELECT 7, 8, 9", "parquet");
-    fixture.runJob(job, 1);
-
-    fixture.assertSameRows(job.getTable(), "VALUES (2::BIGINT, 20::BIGINT, 2::BIGINT), (7, 8, 9)");
-  }
-
-  @Test
-  void appendToExistingTableAddsNoColumnOfExcludedFiles() {
-    writeNotes();
-    fixture.runJob(openNotesJob("SELECT id, amount, day FROM notes WHERE day = 9", "parquet"), 1);
-
-    Job job =
-        fixture.openJob(
-            createNotesRequest("append", "FROM notes WHERE day = 2", "parquet")
-                .withMode(WriteMode.APPEND));
-    fixture.runJob(job, 1);
-
-    fixture.assertSameRows(job.getTable(), "SELECT id, amount, day FROM notes WHERE day = 2");
-  }
-
-  /** Only a later file of the first day has {@code note}, and the third day is damaged. */
-  private void writeNotes() {
-    fixture.executeSql(
-        "CREATE TABLE notes AS FROM (VALUES (1::BIGINT, NULL, NULL::BIGINT, 1::BIGINT), (3, 'x', 30, 1), (2, NULL, 20, 2)) AS v(id, note, amount, day)");
-    fixture.addFile("parquet", "day=1/0.parquet", "SELECT 1::BIGINT AS id");
-    fixture.addFile(
-        "parquet", "day=1/1.parquet", "SELECT id, note, amount FROM notes WHERE id = 3");
-    fixture.addFile("parquet", "day=2/0.parquet", "SELECT id, amount FROM notes WHERE id = 2");
-    writeObject("parquet/day=3/0.parquet", "truncated");
-    writeObject(
-        "json/day=1/0.jsonl", "{\"id\": 1}\n{\"id\": 3, \"note\": \"x\", \"amount\": 30}\n");
-    writeObject("json/day=2/0.jsonl", "{\"id\": 2, \"amount\": 20}\n");
-    writeObject("json/day=3/0.jsonl", "{\"id\": ");
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"month >= '9'", "month IN ('9', '10') AND month >= '9'"})
   void excludedFileWithoutRowsDoesNotChangeTheDirectoryType(String condition) {
     for (int month : List.of(2, 9, 10)) {
@@ -305,16 +244,14 @@ class DirectoryPruningTest extends QueryTestBase {
   }
 
   private Job openNotesJob(String sql, String format) {
-    return fixture.openJob(createNotesRequest("notes", sql, format));
-  }
-
-  private static QueryRequest createNotesRequest(String jobId, String sql, String format) {
-    return QueryRequest.of(
-            jobId,
-            Location.parse("s3://warehouse/test/" + format),
-            sql,
-            Map.of("notes", List.of(INPUTS.resolve(format))))
-        .withCsvOptions(format.equals("csv") ? Map.of("notes", List.of("header=true")) : Map.of());
+    return fixture.openJob(
+        QueryRequest.of(
+                "notes",
+                Location.parse("s3://warehouse/test/" + format),
+                sql,
+                Map.of("notes", List.of(INPUTS.resolve(format))))
+            .withCsvOptions(
+                format.equals("csv") ? Map.of("notes", List.of("header=true")) : Map.of()));
   }
 
   private QueryResult inspectJob(Job job, String sql) {

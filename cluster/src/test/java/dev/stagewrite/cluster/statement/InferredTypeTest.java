@@ -207,53 +207,6 @@ class InferredTypeTest extends AssignmentTestBase {
         .isEqualTo("[[1, 1, 1], [1, 2, 2]]");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO ns.t SELECT *, 'dhl' FROM feed WHERE day = 1",
-        "CREATE TABLE ns.s AS FROM feed WHERE day = 1; INSERT INTO ns.t SELECT *, 'dhl' FROM ns.s",
-        "INSERT INTO ns.t (b, a, c, day) WITH f AS (FROM feed WHERE day = 1) SELECT a, b, c, day FROM f; UPDATE ns.t SET a = b, b = a WHERE day = 1"
-      })
-  void starGivesColumnsOfEveryDirectoryOneOrder(String sql) throws IOException {
-    writeDays("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"b\": 2, \"c\": 3}");
-    run("CREATE TABLE ns.t AS SELECT *, 'ups' AS carrier FROM feed WHERE day = 0");
-
-    assertThat(run(sql + "; SELECT a, b, c FROM ns.t ORDER BY day"))
-        .isEqualTo("[[1, 2, null], [1, 2, 3]]");
-  }
-
-  @Test
-  void starAddsNoColumnThatAnotherDirectoryWouldSwap() throws IOException {
-    writeDays("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}");
-    run("CREATE TABLE ns.t AS FROM feed WHERE day = 0; ALTER TABLE ns.t RENAME b TO renamed");
-
-    assertThatThrownBy(() -> run("INSERT INTO ns.t FROM feed WHERE day = 1"))
-        .hasMessageContaining("4 values for the 3 columns");
-  }
-
-  @Test
-  void insertOfStarKeepsOrderOfItsDirectoryOrIsRefused() throws IOException {
-    writeDays("{\"a\": 1, \"b\": 2}", "{\"a\": 1, \"c\": 3, \"b\": 2}");
-    run(
-        "CREATE TABLE ns.t (a INT, c INT, b INT, day INT); CREATE TABLE ns.u (c INT, b INT, a INT, day INT)");
-
-    assertThat(run("INSERT INTO ns.t FROM feed WHERE day = 1; SELECT a, b, c FROM ns.t"))
-        .isEqualTo("[[1, 2, 3]]");
-    assertThatThrownBy(() -> run("INSERT INTO ns.u FROM feed WHERE day = 1"))
-        .hasMessageContaining("BY NAME");
-  }
-
-  /** Writes a day for each row, and then a damaged one. */
-  private void writeDays(String firstRow, String secondRow) throws IOException {
-    Path feed = Files.createTempDirectory(directory, "feed");
-    List<String> rows = List.of(firstRow, secondRow, "{\"a\": ");
-    for (int day = 0; day < rows.size(); day++) {
-      Files.writeString(
-          Files.createDirectory(feed.resolve("day=" + day)).resolve("0.jsonl"), rows.get(day));
-    }
-    inputs = Map.of("feed", List.of(Location.of(feed)));
-  }
-
   @Test
   void emptyColumnKeepsTypeOfTableAfterDelete() throws IOException {
     String sql = "CREATE OR REPLACE TABLE ns.t AS SELECT id, due_on + 30 AS remind_on FROM feed;";

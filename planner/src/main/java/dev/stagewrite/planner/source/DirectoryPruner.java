@@ -8,13 +8,10 @@ import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Column;
 import dev.stagewrite.engine.Engine;
 import dev.stagewrite.input.PinnedInput;
-import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.plan.QueryPlan;
 import dev.stagewrite.plan.ScanSource;
-import dev.stagewrite.sql.syntax.InvalidInputs;
 import dev.stagewrite.sql.syntax.SqlParser;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,14 +20,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Plans a query without opening the directories that its filters exclude. The filters come from the
  * plan, and the plan needs the schema of the files that are read. So it plans on predicted
  * directories, and accepts a plan only if its scans exclude every directory that was not opened,
- * and if no column of such a directory could capture a name or belongs to a star
- * (journal/directory-pruning.md).
+ * and if no column of such a directory could capture a name (journal/directory-pruning.md).
  */
 final class DirectoryPruner {
   private final Environment environment;
@@ -61,78 +56,28 @@ final class DirectoryPruner {
     this.planner = planner;
   }
 
-  /**
-   * Plans {@code sql}, which must stay within the sandbox.
-   *
-   * @param definesColumns false if the result goes to a table that keeps its columns, or is that of
-   *     a check. A further result column of only NULLs then has no effect
-   */
-  Pass planQuery(Engine engine, String sql, boolean definesColumns) {
+  /** Plans {@code sql}, which must stay within the sandbox. */
+  Pass planQuery(Engine engine, String sql) {
     Pass pass = planPredictedDirectories(engine, sql);
     Set<String> completeNames = new HashSet<>();
     // The added columns of one input can change the plan, so the others are checked again.
     while (completeNames.addAll(listCapturingInputs(engine, sql, pass, completeNames))) {
       pass = planDirectories(pass.directories(), completeNames);
     }
-    Map<String, List<Column>> schemas = pass.schemas();
-    return addExcludedColumns(
-        pass,
-        streamPrunedInputs(pass, completeNames)
-            .filter(name -> StarChecker.mayExpandColumn(engine, sql, schemas, name, definesColumns))
-            .toList());
-  }
-
-  /**
-   * Returns {@code pass} unless the excluded files of one of {@code starNames} give it further
-   * columns, and the query is valid with them. If the order of the columns depends on the opened
-   * files, a statement that reads no excluded file would pair them differently, so none is added.
-   */
-  private Pass addExcludedColumns(Pass pass, List<String> starNames) {
-    Map<String, InputSource> sources = new TreeMap<>(pass.sources());
-    for (String name : starNames) {
-      int columnCount = requireNonNull(sources.get(name)).getColumns().size();
-      InvalidInputs.tryCompute(
-              () ->
-                  requireNonNull(inputs.get(name))
-                      .openWithOtherColumns(requireNonNull(pass.directories().get(name))))
-          .flatMap(source -> source)
-          .filter(
-              source -> source.hasStableColumnOrder() && source.getColumns().size() > columnCount)
-          .ifPresent(source -> sources.put(name, source));
-    }
-    if (sources.equals(pass.sources())) {
-      return pass;
-    }
-    // The planner may keep the state of its last call, so that must be the call of the result.
-    return InvalidInputs.tryCompute(() -> planSources(pass.directories(), sources))
-        .filter(this::excludesUnopenedDirectories)
-        .orElseGet(() -> planSources(pass.directories(), pass.sources()));
-  }
-
-  private boolean excludesUnopenedDirectories(Pass pass) {
-    return listNeededDirectories(pass).entrySet().stream()
-        .allMatch(
-            needed ->
-                requireNonNull(pass.directories().get(needed.getKey()))
-                    .containsAll(needed.getValue()));
+    return pass;
   }
 
   /** Returns the inputs of which a column that only excluded files have could capture a name. */
   private List<String> listCapturingInputs(
       Engine engine, String sql, Pass pass, Set<String> completeNames) {
-    return streamPrunedInputs(pass, completeNames)
-        .filter(name -> NameCaptureChecker.mayCaptureName(engine, sql, pass.schemas(), name))
-        .toList();
-  }
-
-  /** Returns the inputs that the query reads, and that lack the columns of their excluded files. */
-  private Stream<String> streamPrunedInputs(Pass pass, Set<String> completeNames) {
     return inputs.entrySet().stream()
         .filter(
             input ->
                 !input.getValue().listDirectories().equals(pass.directories().get(input.getKey())))
         .map(Map.Entry::getKey)
-        .filter(name -> !completeNames.contains(name) && pass.schemas().containsKey(name));
+        .filter(name -> !completeNames.contains(name) && pass.schemas().containsKey(name))
+        .filter(name -> NameCaptureChecker.mayCaptureName(engine, sql, pass.schemas(), name))
+        .toList();
   }
 
   private Pass planPredictedDirectories(Engine engine, String sql) {
@@ -185,32 +130,15 @@ final class DirectoryPruner {
         || inputs.values().stream().noneMatch(FileSources::isPartitioned)) {
       throw failure;
     }
-    List<Map<String, Set<String>>> selections =
-        new ArrayList<>(List.of(selectAllTextDirectories(directories, inputs.keySet())));
-    if (inputs.values().stream().anyMatch(input -> input.hasKind(TextFormat.Kind.JSON))) {
-      // The further keys often suffice, and then no excluded file can fail the query.
-      selections.add(0, directories);
+    try {
+      return runPass(directories, inputs.keySet());
+    } catch (StagewriteException e) {
+      throw FileSources.isOutage(e) ? e : failure;
     }
-    for (Map<String, Set<String>> selection : selections.stream().distinct().toList()) {
-      try {
-        return planSources(selection, openSources(selection, inputs.keySet()));
-      } catch (StagewriteException e) {
-        if (FileSources.isOutage(e)) {
-          throw e;
-        }
-      }
-    }
-    throw failure;
   }
 
   /** The inputs {@code completeNames} get the columns of their excluded files too. */
   private Pass runPass(Map<String, Set<String>> selections, Set<String> completeNames) {
-    Map<String, Set<String>> directories = selectAllTextDirectories(selections, completeNames);
-    return planSources(directories, openSources(directories, completeNames));
-  }
-
-  private Map<String, Set<String>> selectAllTextDirectories(
-      Map<String, Set<String>> selections, Set<String> completeNames) {
     Map<String, Set<String>> directories = new HashMap<>(selections);
     inputs.forEach(
         (name, input) -> {
@@ -219,11 +147,6 @@ final class DirectoryPruner {
             directories.put(name, input.listDirectories());
           }
         });
-    return directories;
-  }
-
-  private Map<String, InputSource> openSources(
-      Map<String, Set<String>> directories, Set<String> completeNames) {
     Map<String, InputSource> sources = new ConcurrentSkipListMap<>();
     environment
         .parallelism()
@@ -238,10 +161,6 @@ final class DirectoryPruner {
                         .openDirectories(
                             requireNonNull(directories.get(input.getKey())),
                             completeNames.contains(input.getKey()))));
-    return sources;
-  }
-
-  private Pass planSources(Map<String, Set<String>> directories, Map<String, InputSource> sources) {
     JobDefinition job = planner.apply(new TreeMap<>(sources));
     QueryPlan plan = QueryPlan.parsePlan(job.producer());
     Map<String, List<List<InputFilter>>> scans = new HashMap<>();
@@ -258,7 +177,7 @@ final class DirectoryPruner {
       // Without a scan, nothing proves that a directory is excluded.
       scans.put(input.name(), filters.isEmpty() ? List.of(List.of()) : filters);
     }
-    return new Pass(Map.copyOf(directories), sources, job, scans, schemas);
+    return new Pass(directories, sources, job, scans, schemas);
   }
 
   private Map<String, Set<String>> listNeededDirectories(Pass pass) {

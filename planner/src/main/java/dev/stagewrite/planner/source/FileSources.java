@@ -14,7 +14,6 @@ import dev.stagewrite.parquet.predicate.ValueRange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -33,10 +32,7 @@ final class FileSources {
   /** Creates the source of a file format. */
   @FunctionalInterface
   interface Opener {
-    /**
-     * {@code schemaFiles} are none, or all files in input order. Those that are not among {@code
-     * files} supply columns and types if they can be read, but no rows.
-     */
+    /** {@code schemaFiles} supply columns and types if they can be read, but no rows. */
     InputSource openFiles(
         DirectoryColumns directories, List<ObjectInfo> files, List<ObjectInfo> schemaFiles);
   }
@@ -75,7 +71,6 @@ final class FileSources {
                             locations,
                             directories,
                             files,
-                            schemaFiles,
                             textSettings.timeZone()))
                 .orElseGet(
                     () ->
@@ -98,11 +93,6 @@ final class FileSources {
         .anyMatch(file -> TextFormat.Kind.findKind(file.location()).isPresent());
   }
 
-  boolean hasKind(TextFormat.Kind kind) {
-    return listing.files().stream()
-        .anyMatch(file -> TextFormat.Kind.findKind(file.location()).equals(Optional.of(kind)));
-  }
-
   /** Returns whether a filter could exclude some directories by their names. */
   boolean isPartitioned() {
     return locationsByDirectory.size() > 1 && !getDirectoryColumns().isEmpty();
@@ -121,21 +111,11 @@ final class FileSources {
   }
 
   /**
-   * Opens {@code directories} with the columns of all files. Returns empty for CSV, whose files all
-   * have the same columns.
-   */
-  Optional<InputSource> openWithOtherColumns(Set<String> directories) {
-    return hasKind(TextFormat.Kind.CSV)
-        ? Optional.empty()
-        : Optional.of(openDirectories(directories, /* readsOtherSchemas= */ true));
-  }
-
-  /**
    * Opens the files of {@code directories}. A source needs a schema, so an empty set stands for the
    * last file that can be read.
    *
-   * @param readsOtherSchemas whether the readable Parquet or JSON files of the other directories
-   *     add their columns
+   * @param readsOtherSchemas whether the readable Parquet files of the other directories add their
+   *     columns
    */
   InputSource openDirectories(Set<String> directories, boolean readsOtherSchemas) {
     Predicate<Location> isSelected =
@@ -146,8 +126,8 @@ final class FileSources {
       }
     }
     List<ObjectInfo> schemaFiles =
-        readsOtherSchemas && !directories.containsAll(listDirectories())
-            ? listing.files()
+        readsOtherSchemas
+            ? listing.files().stream().filter(file -> !isSelected.test(file.location())).toList()
             : List.of();
     if (!directories.isEmpty()) {
       return opener.openFiles(

@@ -60,16 +60,14 @@ public final class InputResolver {
    * a mutable map of the sources by name, and may be called several times.
    *
    * @param versions selects snapshots, by input name
-   * @param definesColumns false if the result goes to a table that keeps its columns
    */
   public JobDefinition defineJob(
       Map<String, List<Location>> locationsByName,
       Map<String, String> versions,
       SelectStatement statement,
-      boolean definesColumns,
       Function<Map<String, InputSource>, JobDefinition> planner) {
     LocatedInputs inputs = locateInputs(locationsByName, versions);
-    DirectoryPruner.Pass pass = planInputs(inputs, statement.sql(), definesColumns, planner);
+    DirectoryPruner.Pass pass = planInputs(inputs, statement.sql(), planner);
     Map<String, InputInventory.Entry> inventory = new TreeMap<>();
     inputs
         .files()
@@ -107,12 +105,7 @@ public final class InputResolver {
     Map<String, InputSource> sources = new TreeMap<>(inputs.tables());
     if (!inputs.files().isEmpty()) {
       sources.putAll(
-          planInputs(
-                  inputs,
-                  SelectStatement.parse(engine, sql).sql(),
-                  /* definesColumns= */ true,
-                  planner)
-              .sources());
+          planInputs(inputs, SelectStatement.parse(engine, sql).sql(), planner).sources());
     }
     return sources;
   }
@@ -145,10 +138,7 @@ public final class InputResolver {
   }
 
   private DirectoryPruner.Pass planInputs(
-      LocatedInputs inputs,
-      String sql,
-      boolean definesColumns,
-      Function<Map<String, InputSource>, JobDefinition> planner) {
+      LocatedInputs inputs, String sql, Function<Map<String, InputSource>, JobDefinition> planner) {
     return new DirectoryPruner(
             environment,
             inputs.files(),
@@ -156,7 +146,7 @@ public final class InputResolver {
               sources.putAll(inputs.tables());
               return planner.apply(sources);
             })
-        .planQuery(engine, sql, definesColumns);
+        .planQuery(engine, sql);
   }
 
   /** Opens one Iceberg table, or any number of files and prefixes that are all of one format. */

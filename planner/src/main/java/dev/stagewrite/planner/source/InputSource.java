@@ -31,14 +31,6 @@ public interface InputSource {
     return Map.of();
   }
 
-  /**
-   * Returns whether the columns of all files were read, and every selection of those files has them
-   * in one order.
-   */
-  default boolean hasStableColumnOrder() {
-    return false;
-  }
-
   /** Returns the size of all files. */
   long sumSizeBytes();
 

@@ -18,10 +18,8 @@ import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueRange;
 import dev.stagewrite.planner.source.FooterSummarizer.DescribedFile;
 import dev.stagewrite.planner.source.FooterSummarizer.FileSchema;
-import dev.stagewrite.planner.source.text.ColumnOrder;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -45,7 +43,6 @@ public final class ParquetSource implements InputSource {
   private final List<DescribedFile> files;
   private final MergedSchema schema;
   private final int excludedFileCount;
-  private final boolean hasStableColumnOrder;
   private final Set<Location> locations;
   private final Set<Location> roots;
   private final Environment environment;
@@ -98,9 +95,10 @@ public final class ParquetSource implements InputSource {
       files.removeIf(file -> file.rowCount() == 0);
     }
     List<MergedSchema.StoredColumn> storedColumns = listStoredColumns(allFiles);
-    hasStableColumnOrder =
-        !schemaObjects.isEmpty()
-            && addOtherColumns(objects, schemaObjects, directories, storedColumns);
+    addCompatibleColumns(
+        new FooterSummarizer(environment).describeReadableFiles(schemaObjects),
+        directories,
+        storedColumns);
     schema =
         new MergedSchema(
             name, storedColumns, options.keepsNanoseconds(), summarizer.getSubmicrosecondNames());
@@ -173,35 +171,6 @@ public final class ParquetSource implements InputSource {
         .reduce(NO_VALUES, ValueRange::mergeWith);
   }
 
-  /**
-   * Adds the columns of the files that are not among {@code objects}. All columns get the order
-   * that they have in {@code allObjects}. Returns whether that order is stable.
-   */
-  private boolean addOtherColumns(
-      List<ObjectInfo> objects,
-      List<ObjectInfo> allObjects,
-      DirectoryColumns directories,
-      List<MergedSchema.StoredColumn> storedColumns) {
-    Set<ObjectInfo> opened = new HashSet<>(objects);
-    List<DescribedFile> otherFiles =
-        new FooterSummarizer(environment)
-            .describeReadableFiles(
-                allObjects.stream().filter(object -> !opened.contains(object)).toList());
-    addCompatibleColumns(otherFiles, directories, storedColumns);
-    ColumnOrder order = new ColumnOrder();
-    Map<Location, FileSchema> schemasByFile = new HashMap<>();
-    Stream.concat(files.stream(), otherFiles.stream())
-        .filter(file -> file.rowCount() > 0)
-        .forEach(file -> schemasByFile.put(file.file().location(), file.schema()));
-    allObjects.stream()
-        .flatMap(object -> Stream.ofNullable(schemasByFile.get(object.location())))
-        .forEach(
-            fileSchema ->
-                order.addFile(fileSchema.fields().stream().map(FieldNode::name).toList()));
-    storedColumns.sort(Comparator.comparing(stored -> order.getIndex(stored.node().name())));
-    return order.isStable();
-  }
-
   /** Adds those columns of {@code otherFiles} that conflict with none of {@code storedColumns}. */
   private static void addCompatibleColumns(
       List<DescribedFile> otherFiles,
@@ -222,14 +191,9 @@ public final class ParquetSource implements InputSource {
             .map(MergedSchema.StoredColumn::node)
             .filter(tryMerge)
             .collect(Collectors.toCollection(HashSet::new));
-    // As among the opened files, one without rows supplies only a column that nothing else does.
-    for (DescribedFile file :
-        otherFiles.stream().sorted(Comparator.comparing(other -> other.rowCount() == 0)).toList()) {
+    for (DescribedFile file : otherFiles) {
       for (FieldNode field : file.schema().fields()) {
         if (knownFields.add(field)
-            && (file.rowCount() > 0
-                || !(field.name().equals(WriterMetadata.UNNAMED_INDEX_NAME)
-                    || types.containsKey(SqlTypes.foldName(field.name()))))
             && field.findProblem().isEmpty()
             && directories.getColumns().stream()
                 .noneMatch(column -> SqlTypes.isSameName(column.name(), field.name()))
@@ -405,11 +369,6 @@ public final class ParquetSource implements InputSource {
                     findPartialPaths(
                         path + "." + child.name(), child.type(), count, countsByPath)));
     return counts;
-  }
-
-  @Override
-  public boolean hasStableColumnOrder() {
-    return hasStableColumnOrder;
   }
 
   @Override

@@ -20,7 +20,6 @@ import dev.stagewrite.input.text.TextOptions;
 import dev.stagewrite.parquet.predicate.InputFilter;
 import dev.stagewrite.parquet.predicate.RowPredicate;
 import dev.stagewrite.parquet.predicate.ValueRange;
-import dev.stagewrite.planner.source.text.ColumnOrder;
 import dev.stagewrite.planner.source.text.TextSchema;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,7 +47,6 @@ public final class TextSource implements InputSource {
 
   private final TextOptions options;
   private final int excludedFileCount;
-  private final boolean hasStableColumnOrder;
   private final TextSchema schema;
   private final TextFormat format;
   private final List<Column> columns;
@@ -62,7 +60,6 @@ public final class TextSource implements InputSource {
   /**
    * Samples {@code objects}.
    *
-   * @param schemaObjects see {@link FileSources.Opener}
    * @param timeZone that of {@code TIMESTAMPTZ} values without an offset
    */
   TextSource(
@@ -71,21 +68,11 @@ public final class TextSource implements InputSource {
       List<Location> locations,
       DirectoryColumns directories,
       List<ObjectInfo> objects,
-      List<ObjectInfo> schemaObjects,
       String timeZone) {
     this.options = options;
     excludedFileCount = directories.countFiles() - objects.size();
     List<InputFile> plainFiles = objects.stream().map(file -> toInputFile(file, options)).toList();
-    ColumnOrder order = new ColumnOrder();
-    schema =
-        TextSchema.inferSchema(environment, options, plainFiles)
-            .addOtherColumns(
-                environment,
-                options,
-                schemaObjects.stream().map(file -> toInputFile(file, options)).toList(),
-                directories.getColumns(),
-                order);
-    hasStableColumnOrder = !schemaObjects.isEmpty() && order.isStable();
+    schema = TextSchema.inferSchema(environment, options, plainFiles);
     // No query reads an ambiguous column, so none of its values makes a row malformed.
     List<Column> checkedColumns =
         schema.columns().stream()
@@ -134,7 +121,6 @@ public final class TextSource implements InputSource {
     this.columns = columns;
     options = source.options;
     excludedFileCount = source.excludedFileCount;
-    hasStableColumnOrder = source.hasStableColumnOrder;
     this.schema = schema;
     this.format = format;
     files = source.files;
@@ -462,11 +448,6 @@ public final class TextSource implements InputSource {
   @Override
   public List<Column> getColumns() {
     return columns;
-  }
-
-  @Override
-  public boolean hasStableColumnOrder() {
-    return hasStableColumnOrder;
   }
 
   @Override

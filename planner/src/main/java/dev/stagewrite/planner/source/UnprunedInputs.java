@@ -147,7 +147,7 @@ public final class UnprunedInputs {
       Function<Map<String, InputSource>, JobDefinition> planner) {
     try {
       return new DirectoryPruner(job.getTable().getEnvironment(), inputs, planner)
-          .planQuery(engine, SelectStatement.parse(engine, sql).sql(), /* definesColumns= */ false)
+          .planQuery(engine, SelectStatement.parse(engine, sql).sql())
           .sources();
     } catch (StagewriteException e) {
       if (e.getCode() != ErrorCode.INVALID_INPUT) {

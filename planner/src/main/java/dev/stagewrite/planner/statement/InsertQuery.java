@@ -18,9 +18,7 @@ import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.Statement;
 import dev.stagewrite.sql.statement.StatementParser;
 import dev.stagewrite.sql.statement.TokenReader;
-import dev.stagewrite.sql.syntax.InvalidInputs;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -103,67 +101,10 @@ final class InsertQuery {
 
   /** Returns the query whose result the job writes. */
   SelectStatement assignColumns(Map<String, InputSource> sources) {
-    if (valueList == null && !insert.isByName()) {
-      checkStarOrder(sources);
-    }
     return SelectStatement.parse(
         engine,
         AnalysisContext.useEmptyTables(
             engine, statement.sql(), TextRetyper.listSchemas(sources), this::formatSelect));
-  }
-
-  /**
-   * The order of a star's columns is that of the opened files, which can change with the filter.
-   */
-  private void checkStarOrder(Map<String, InputSource> sources) {
-    if (sources.values().stream().allMatch(source -> source.countExcludedFiles() == 0)) {
-      return;
-    }
-    Map<String, List<Column>> schemas = TextRetyper.listSchemas(sources);
-    List<Column> results =
-        AnalysisContext.useEmptyTables(
-            engine, statement.sql(), schemas, RewritePipeline::describeQuery);
-    List<String> resultNames = foldNames(results);
-    List<String> targetNames = foldNames(findTargets(results));
-    List<Integer> swappedIndexes =
-        IntStream.range(0, results.size())
-            .filter(
-                index ->
-                    !resultNames.get(index).equals(targetNames.get(index))
-                        && targetNames.contains(resultNames.get(index))
-                        && resultNames.contains(targetNames.get(index)))
-            .boxed()
-            .toList();
-    if (swappedIndexes.isEmpty()) {
-      return;
-    }
-    // A column that the query names keeps its index if the inputs' columns are reversed.
-    sources.forEach(
-        (name, source) -> {
-          if (source.countExcludedFiles() > 0) {
-            List<Column> reversed = new ArrayList<>(source.getColumns());
-            Collections.reverse(reversed);
-            schemas.put(name, reversed);
-          }
-        });
-    List<String> reversedNames =
-        InvalidInputs.tryCompute(
-                () ->
-                    AnalysisContext.useEmptyTables(
-                        engine, statement.sql(), schemas, RewritePipeline::describeQuery))
-            .map(InsertQuery::foldNames)
-            .filter(names -> names.size() == resultNames.size())
-            .orElse(targetNames);
-    if (swappedIndexes.stream()
-        .anyMatch(index -> !reversedNames.get(index).equals(resultNames.get(index)))) {
-      throw StagewriteException.ofInvalidInput(
-          "INSERT is ambiguous: the selected directories give its query the columns %s, which table %s has in the order %s. Write INSERT ... BY NAME, or name the columns in place of the star",
-          resultNames, insert.table(), targetNames);
-    }
-  }
-
-  private static List<String> foldNames(List<Column> columns) {
-    return columns.stream().map(Column::name).map(SqlTypes::foldName).toList();
   }
 
   private String formatSelect(AnalysisContext context) {

@@ -21,13 +21,11 @@ import java.util.function.Function;
  * The query of a job. That of an INSERT or a row change depends on the columns of the inputs.
  *
  * @param outline has the tables and conditions from which the inputs' directories are predicted
- * @param definesColumns whether the table gets the columns of the result in place of its own
  * @param retyping replaces the text inputs whose inferred types would change text
  * @param lowering returns the query whose result the job writes, from all sources
  */
 public record SourceQuery(
     SelectStatement outline,
-    boolean definesColumns,
     Consumer<Map<String, InputSource>> retyping,
     Function<Map<String, InputSource>, SelectStatement> lowering) {
 
@@ -35,19 +33,11 @@ public record SourceQuery(
   public static SourceQuery parse(Engine engine, QueryRequest request, Optional<TableHead> head) {
     if (request.mode() == WriteMode.MERGE) {
       ChangeQuery change = new ChangeQuery(engine, request.sql(), head.orElseThrow().metadata());
-      return new SourceQuery(
-          change.parseOutline(),
-          /* definesColumns= */ false,
-          change::retypeInputs,
-          change::lowerStatement);
+      return new SourceQuery(change.parseOutline(), change::retypeInputs, change::lowerStatement);
     }
     if (head.isPresent() && new TokenReader(request.sql()).isAt("INSERT")) {
       InsertQuery insert = new InsertQuery(engine, request.sql(), head.get().metadata());
-      return new SourceQuery(
-          insert.getStatement(),
-          /* definesColumns= */ false,
-          insert::retypeInputs,
-          insert::assignColumns);
+      return new SourceQuery(insert.getStatement(), insert::retypeInputs, insert::assignColumns);
     }
     SelectStatement statement = SelectStatement.parse(engine, request.sql());
     List<Column> tableColumns =
@@ -56,7 +46,6 @@ public record SourceQuery(
             .orElse(List.of());
     return new SourceQuery(
         statement,
-        /* definesColumns= */ tableColumns.isEmpty(),
         sources ->
             TextRetyper.retypeForQuery(
                 engine,

@@ -75,27 +75,11 @@ final class JsonShape {
     column = parent == null || depth == 1 ? this : parent.column;
   }
 
-  /**
-   * {@code skipsFailures} omits the parts that are damaged or archived. {@code order} gets the keys
-   * of each other part.
-   */
-  static TextSchema inferSchema(
-      TextOptions options, TextSampler sampler, boolean skipsFailures, ColumnOrder order) {
+  static TextSchema inferSchema(TextOptions options, TextSampler sampler) {
     JsonShape rows = new JsonShape(null);
     sampler
         .readParts(sampler.listParts(), file -> samplePart(sampler, file))
-        .forEachRemaining(
-            part -> {
-              try {
-                JsonShape shape = part.get();
-                order.addFile(shape.fields.keySet());
-                rows.addShape(shape);
-              } catch (StagewriteException e) {
-                if (!skipsFailures || !e.getCode().isConclusive()) {
-                  throw e;
-                }
-              }
-            });
+        .forEachRemaining(part -> rows.addShape(part.get()));
     // A row that spells a declared key in another case is malformed, and its reader reports it.
     List<String> declaredNames = options.listDeclaredColumns();
     rows.fields

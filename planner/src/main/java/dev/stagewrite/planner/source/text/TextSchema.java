@@ -2,11 +2,9 @@ package dev.stagewrite.planner.source.text;
 
 import dev.stagewrite.core.table.Environment;
 import dev.stagewrite.engine.Column;
-import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.InputFile;
 import dev.stagewrite.input.TextFormat;
 import dev.stagewrite.input.text.TextOptions;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -61,33 +59,7 @@ public record TextSchema(
     TextSampler sampler = new TextSampler(environment, options, files);
     return switch (options.kind()) {
       case CSV -> new CsvSchemaBuilder(options).buildSchema(sampler);
-      case JSON ->
-          JsonShape.inferSchema(options, sampler, /* skipsFailures= */ false, new ColumnOrder());
+      case JSON -> JsonShape.inferSchema(options, sampler);
     };
-  }
-
-  /**
-   * Returns this JSON schema with the further keys in a sample of the readable {@code allFiles},
-   * except {@code directoryColumns}. All columns get the order of that sample, which {@code order}
-   * records.
-   */
-  public TextSchema addOtherColumns(
-      Environment environment,
-      TextOptions options,
-      List<InputFile> allFiles,
-      List<Column> directoryColumns,
-      ColumnOrder order) {
-    if (allFiles.isEmpty() || options.kind() != TextFormat.Kind.JSON) {
-      return this;
-    }
-    TextSampler sampler = new TextSampler(environment, options, allFiles);
-    Map<String, Column> columnsByName = new LinkedHashMap<>();
-    JsonShape.inferSchema(options, sampler, /* skipsFailures= */ true, order)
-        .columns()
-        .forEach(column -> columnsByName.put(SqlTypes.foldName(column.name()), column));
-    directoryColumns.forEach(column -> columnsByName.remove(SqlTypes.foldName(column.name())));
-    columns.forEach(column -> columnsByName.put(SqlTypes.foldName(column.name()), column));
-    return new TextSchema(
-        List.copyOf(columnsByName.values()), ambiguities, dialects, textReasons, traits, header);
   }
 }
