@@ -20,7 +20,7 @@ An independent tester (a model) showed that with the days `id, net` and `id, tax
 |---|---|---|
 | The whole input's order, if there is a further column | `348205f4` | The second day kept its own order. `UNION ALL`, a staging table and `INSERT ... SELECT *, 'dhl'` swapped `net` and `tax`. A check of the names refused an `INSERT` with named columns |
 | That order for every star that defines columns | `1c4a7756` | A write into an existing table still had the day's order. `INSERT ... EXCEPT` doubled a row, `DELETE ... NOT IN` deleted one, and `BY POSITION` swapped the two. It also changed the order that release 0.4.0 gave |
-| Further columns only if the files only ever appended or removed columns | `THIRD` | It passed its own tests, but no independent tester saw it, and it left the bug open for other feeds |
+| Further columns only if the files only ever appended or removed columns | `106e5b75` | It passed its own tests, but no independent tester saw it, and it left the bug open for other feeds |
 
 Without these changes, the statements that failed are refused for their column count. The whole input's order in every statement would be consistent, but a table that 0.4.0 created from the second day
 would then silently get swapped columns. A missing column of NULLs is the smaller fault. The third design is the one to continue.
