@@ -67,3 +67,26 @@ bin/benchmark store --runs 1 --seconds 3 --jit-seconds 20
 
 The mean is within the old range. `temperature_alerts` is faster in each pair, since [the guard of JSON numbers is cheaper](json-number-guard-cost.md). `upsert_with_union` is 2 to 5% slower in each pair, for no known reason.
 The store had 192 concurrent requests; one client alone was not timed.
+
+## Release 0.5.0 against 0.4.0
+
+883dc210 and each commit below ran alternately, three times each, on a machine of 32 AMD EPYC cores that ran nothing else. [Performance](../docs/performance.md) has the commands, and the suites.
+
+| Measure | Commit | 883dc210 | That commit |
+|---|---|---|---|
+| Commit of 250,000 files, ms | 68acf40c | 82, 88, 87 | 93, 86, 97 |
+| Recovery of a half-finished job, s | 68acf40c | 0.82, 0.76, 0.94 | 0.92, 0.98, 0.72 |
+| A job of one stage, ms | 68acf40c | 99, 96, 108 | 100, 104, 104 |
+| `many-jobs`: all jobs, s | 68acf40c | 124, 117, 111 | 123, 125, 119 |
+| Its small jobs, median s | 68acf40c | 2.6, 2.3, 2.8 | 1.6, 1.7, 1.5 |
+| Its medium jobs, median s | 68acf40c | 37, 36, 29 | 43, 43, 43 |
+| Its coordinator, CPU s | 68acf40c | 233, 225, 227 | 256, 260, 263 |
+| Dashboards, p99 ms | 68acf40c | 54, 17, 11 | 39, 11, 18 |
+| Upsert of every file, s | 753cc33e | 5.29, 5.02, 4.34 | 6.17, 5.42, 4.74 |
+| `MERGE` of every file, s | 753cc33e | 5.14, 5.28, 4.23 | 5.93, 4.45, 5.53 |
+| Upsert of 4 files, s | 753cc33e | 1.38, 1.28, 1.19 | 1.38, 1.60, 1.48 |
+| Compaction, s | 753cc33e | 2.25, 2.16, 1.83 | 2.09, 2.41, 2.37 |
+| Sparse upsert, s | 753cc33e | 3.91, 3.86, 3.48 | 3.44, 3.60, 3.44 |
+
+In the runs of 68acf40c and their baselines, the virtual CPUs waited 120 to 331 s for their host. Medium jobs are slower in every pair, and small ones faster; the cause was not traced.
+The upsert of every file is 8 to 17% slower in every pair, but the comparison is uneven: only 753cc33e had Comet's process beside it. The sparse upsert had none on either side.

@@ -17,6 +17,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [accept-pointer-record-gap](accept-pointer-record-gap.md) | repair --accept-pointer left a gap in the pointer records |
 | [accept-pointer-reuses-version](accept-pointer-reuses-version.md) | repair --accept-pointer reused a version number |
 | [accepted-pointer-omits-discarded-job](accepted-pointer-omits-discarded-job.md) | `repair --accept-pointer` omits a discarded job of 0.1.0 |
+| [aggregate-in-lambda-fails](aggregate-in-lambda-fails.md) | An aggregate of a JSON lookup fails inside a lambda |
 | [aggregate-order-after-spill](aggregate-order-after-spill.md) | last() and string_agg() lost the order of their rows |
 | [airflow-clear-after-drop](airflow-clear-after-drop.md) | A cleared append succeeded after its table was dropped |
 | [airflow-commit-without-task](airflow-commit-without-task.md) | The job of a killed task, or of an equal map index, committed |
@@ -48,6 +49,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [archive-over-earlier-release](archive-over-earlier-release.md) | An archive that was extracted over 0.2.0 ran the jars of both releases |
 | [array-order-by-all](array-order-by-all.md) | ARRAY(SELECT ... ORDER BY ALL) sorted by another column |
 | [assignment-changes-stored-values](assignment-changes-stored-values.md) | INSERT, UPDATE and MERGE changed stored values |
+| [assignment-drops-time-suffix](assignment-drops-time-suffix.md) | An assignment dropped `PM` or a zone's name from stored text |
 | [attachment-during-planning](attachment-during-planning.md) | A submission attached to a job whose plan it had not compared |
 | [backup-cannot-restore-elsewhere](backup-cannot-restore-elsewhere.md) | Another tool's backup could not be restored at a new location |
 | [base-identified-by-number](base-identified-by-number.md) | A job took another snapshot or table for its base |
@@ -109,6 +111,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [copy-follows-recreated-source](copy-follows-recreated-source.md) | copy replaced a backup by an unrelated table |
 | [copy-keeps-damaged-file](copy-keeps-damaged-file.md) | A repeated copy kept a damaged file of the backup |
 | [copy-omits-expired-plan](copy-omits-expired-plan.md) | `expire` and `gc` during a `copy` left a version of the backup without its plan |
+| [copy-outlives-drop](copy-outlives-drop.md) | `copy` continued after a drop of its target |
 | [copy-races-cleanup](copy-races-cleanup.md) | gc on the target deleted files that copy had just written |
 | [copy-reaches-stray-record](copy-reaches-stray-record.md) | The first `copy` after an upgrade made a backup of 0.4.0 unreadable |
 | [copy-renames-live-table](copy-renames-live-table.md) | A copy onto a table with a tombstone renamed its files and misnumbered its records |
@@ -167,10 +170,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [dbt-empty-run](dbt-empty-run.md) | `dbt run --empty` used up a job id |
 | [dbt-failed-model-drops-relation](dbt-failed-model-drops-relation.md) | A failed model deleted its table |
 | [dbt-full-refresh-through-ancestor](dbt-full-refresh-through-ancestor.md) | dbt doubled a day after a full refresh through another model |
+| [dbt-hook-after-restore](dbt-hook-after-restore.md) | After a restore, a repeated dbt append deleted its day |
 | [dbt-ignored-settings](dbt-ignored-settings.md) | The adapter ignored settings of dbt |
 | [dbt-ignores-early-abort](dbt-ignores-early-abort.md) | dbt appended although an operator had aborted its job |
+| [dbt-job-key-is-not-checked](dbt-job-key-is-not-checked.md) | A dbt model with a `job_key` got a day twice |
 | [dbt-macro-hides-full-refresh](dbt-macro-hides-full-refresh.md) | A macro hid a full refresh from a dbt append |
 | [dbt-repeated-append](dbt-repeated-append.md) | A dbt append without `job_id` can double its rows (open) |
+| [dbt-repeated-append-drops-column](dbt-repeated-append-drops-column.md) | A repeated dbt append dropped a later day's column |
 | [dbt-repeated-hook-deletes-rows](dbt-repeated-hook-deletes-rows.md) | A repeated dbt append ran its `DELETE` hook, and appended nothing |
 | [dbt-seed-types](dbt-seed-types.md) | A seed lost decimal places and offsets |
 | [dbt-snapshot-retry](dbt-snapshot-retry.md) | A repeated snapshot left two current rows |
@@ -278,6 +284,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [interrupted-copy-not-droppable](interrupted-copy-not-droppable.md) | drop refused an interrupted first copy |
 | [invalid-json-names-no-column](invalid-json-names-no-column.md) | The error for invalid JSON named no column |
 | [jdbc-abort-finds-no-job](jdbc-abort-finds-no-job.md) | `job abort` found no job after SQL state 08007 |
+| [jdbc-decimal-loses-zero](jdbc-decimal-loses-zero.md) | A decimal parameter below 1 lost its zero as text |
 | [jdbc-driver-changes-values](jdbc-driver-changes-values.md) | Arrow's JDBC driver changed values and repeated writes |
 | [jdbc-failed-write-commits](jdbc-failed-write-commits.md) | A JDBC write committed after its client had got an error, or had gone |
 | [jdbc-write-fails-for-replaced-view](jdbc-write-fails-for-replaced-view.md) | A JDBC write failed if its view was replaced during its staging |
@@ -297,6 +304,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [json-strings-and-error-rows](json-strings-and-error-rows.md) | JSON strings became other numbers, and malformed rows escaped the error column |
 | [killed-commit-time](killed-commit-time.md) | The retry of a killed commit published the old time |
 | [killed-verify-blocks-copy](killed-verify-blocks-copy.md) | A killed verify stopped later backups |
+| [lag-default-column-is-rounded](lag-default-column-is-rounded.md) | A column as the default of `lag` was rounded |
 | [lambda-guard-hides-keys-and-aliases](lambda-guard-hides-keys-and-aliases.md) | The JSON guard refused aliases and group keys in a lambda |
 | [large-list-ends-engine](large-list-ends-engine.md) | A large list in an exchange ended the engine process |
 | [large-plan-exceeds-batch-indexes](large-plan-exceeds-batch-indexes.md) | A large plan reserved more batch indexes than a job has |
@@ -307,6 +315,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [last-returns-first-tie](last-returns-first-tie.md) | last() returned the first of the rows that tie |
 | [late-drop-hits-next-table](late-drop-hits-next-table.md) | A delayed request of a dropped table hit the next one |
 | [late-renewal-ends-statement](late-renewal-ends-statement.md) | A late renewal of the lease ended running statements, and made tests fail |
+| [lateral-values-alter-stored-value](lateral-values-alter-stored-value.md) | `LATERAL (VALUES ...)` rounded a stored value, and respelled a code |
 | [launcher-misses-edit-during-build](launcher-misses-edit-during-build.md) | The launcher did not rebuild a source that changed during a build |
 | [launcher-uses-partial-library](launcher-uses-partial-library.md) | A command started with a library that another was deleting |
 | [leader-search-overloads-group](leader-search-overloads-group.md) | The search for a leader kept its group down |
@@ -417,6 +426,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [repair-races-upload](repair-races-upload.md) | A repair failed with "is already stored" |
 | [repair-refuses-edited-pointer](repair-refuses-edited-pointer.md) | repair refused a pointer that echo had written, and misreported discarded jobs |
 | [repair-undoes-repeated-rollback](repair-undoes-repeated-rollback.md) | repair undid a rollback that had been repeated after a kill |
+| [repeated-name-takes-other-label](repeated-name-takes-other-label.md) | A repeated result column takes a later column's name |
 | [repeated-statement-taken-for-poll](repeated-statement-taken-for-poll.md) | A repeated statement was taken for a poll |
 | [replace-drops-not-null](replace-drops-not-null.md) | `CREATE OR REPLACE TABLE AS` removed `NOT NULL` |
 | [replaced-column-named-by-guard](replaced-column-named-by-guard.md) | A replaced column was named by the text of a guard |
@@ -476,6 +486,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [short-jobs-starve-long-batch](short-jobs-starve-long-batch.md) | Short jobs preempted a long batch without limit |
 | [signal-breaks-child-process](signal-breaks-child-process.md) | After SIGTERM, the planning process failed every UPDATE |
 | [silent-worker-holds-share](silent-worker-holds-share.md) | A job waited for a silent worker while other jobs ran |
+| [single-column-row-is-stored-as-text](single-column-row-is-stored-as-text.md) | `SET (status) = ROW('paid')` stored `(paid,)` |
 | [single-node-log-damage](single-node-log-damage.md) | A single node took log damage for a torn append |
 | [single-node-log-end](single-node-log-end.md) | A single node started on a log that had lost its end |
 | [single-node-loses-last-entry](single-node-loses-last-entry.md) | A single node lost its last acknowledged entry |
@@ -584,6 +595,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [symbolic-link-in-metadata](symbolic-link-in-metadata.md) | One commit through a symbolic link made a table depend on it |
 | [table-created-during-listing-outage](table-created-during-listing-outage.md) | A table was created above another while listings failed |
 | [table-in-foreign-location](table-in-foreign-location.md) | `drop` could delete the metadata of another engine's table |
+| [table-of-other-case-captures-qualifier](table-of-other-case-captures-qualifier.md) | The table `"Events"` captured `events.id` |
 | [table-token-and-restrictions](table-token-and-restrictions.md) | A catalog table's token and read restrictions were ignored |
 | [tables-around-a-prefix](tables-around-a-prefix.md) | A prefix read the dead files of a table |
 | [takeover-exceeds-job-limit](takeover-exceeds-job-limit.md) | A takeover admitted twice the limit of jobs |
