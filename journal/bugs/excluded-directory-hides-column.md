@@ -25,5 +25,10 @@ An independent tester (a model) showed that with the days `id, net` and `id, tax
 Without these changes, the statements that failed are refused for their column count. The whole input's order in every statement would be consistent, but a table that 0.4.0 created from the second day
 would then silently get swapped columns. A missing column of NULLs is the smaller fault. The third design is the one to continue.
 
-**The order is a bug of its own,** which was found during that work and is open: with a table of `id, net, tax`, an `INSERT` of `FROM feed WHERE day = 2` without `BY NAME` swaps two columns, and one DuckDB does not.
-`#2` and a list of column aliases differ likewise. `known-issues/filtered_star_swaps_columns.py` shows it.
+**The order is a bug of its own,** which was found during that work and is partly open: with a table of `id, net, tax`, an `INSERT` of `FROM feed WHERE day = 2` without `BY NAME` swapped two columns, and one DuckDB does not.
+That statement is now refused by the [rule of `MERGE`](merge-star-swaps-columns.md), and no star changed. The check needs all of these: no column list, `BY NAME` or `BY POSITION`;
+an outermost select list that is a plain `*`; a file input; and a result with exactly the table's names in another order. `InsertColumnOrderTest` failed without it.
+It also refuses a deliberate swap in a subquery under such a star, which needs `BY POSITION` now.
+
+Other forms still swap: `UNION ALL`, `feed.*`, a star with `EXCLUDE` or further items, a column list, a staging table, a table with other names, and `WITH ... INSERT INTO t (query)`, whose outermost star the parser adds.
+`#2` and a list of column aliases differ likewise. `known-issues/filtered_star_swaps_columns.py` shows the first.

@@ -6,6 +6,7 @@ import dev.stagewrite.engine.Engine;
 import dev.stagewrite.engine.type.SqlType;
 import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.IcebergTypes;
+import dev.stagewrite.planner.assignment.ColumnOrder;
 import dev.stagewrite.sql.statement.RowChange;
 import dev.stagewrite.sql.statement.RowChange.Clause;
 import dev.stagewrite.sql.statement.RowChange.Match;
@@ -100,7 +101,12 @@ record ClauseValues(
           || action.equals(new RowChange.InsertAll(true))) {
         names = sourceColumns.stream().map(Column::name).toList();
       } else if (!isByPosition) {
-        checkColumnOrder(names);
+        // DuckDB matches all columns by position, and Spark by name.
+        ColumnOrder.checkPositions(
+            sourceColumns,
+            targetColumns,
+            "A clause of MERGE that writes all columns",
+            "UPDATE BY NAME and INSERT BY NAME");
       }
     }
     Map<String, SqlExpression> assignments = new HashMap<>();
@@ -108,20 +114,6 @@ record ClauseValues(
       assignments.put(SqlTypes.foldName(names.get(index)), values.get(index));
     }
     return assignments;
-  }
-
-  /** DuckDB matches all columns by position, and Spark by name. */
-  private void checkColumnOrder(List<String> targetNames) {
-    List<String> foldedNames = targetNames.stream().map(SqlTypes::foldName).toList();
-    for (int index = 0; index < sourceColumns.size(); index++) {
-      String name = sourceColumns.get(index).name();
-      int targetIndex = foldedNames.indexOf(SqlTypes.foldName(name));
-      if (targetIndex >= 0 && targetIndex != index) {
-        throw StagewriteException.ofInvalidInput(
-            "A clause of MERGE that writes all columns is ambiguous: '%s' is column %d of the source, but column %d of the table. Write UPDATE BY NAME and INSERT BY NAME, or BY POSITION",
-            name, index + 1, targetIndex + 1);
-      }
-    }
   }
 
   /** Saves {@link ClauseScope} one binding for each plain column of a long INSERT. */

@@ -9,15 +9,23 @@ import dev.stagewrite.engine.type.SqlTypes;
 import dev.stagewrite.input.IcebergTypes;
 import dev.stagewrite.planner.assignment.Assignments;
 import dev.stagewrite.planner.assignment.Assignments.Assignment;
+import dev.stagewrite.planner.assignment.ColumnOrder;
 import dev.stagewrite.planner.assignment.JsonColumns;
 import dev.stagewrite.planner.assignment.TextRetyper;
 import dev.stagewrite.planner.source.InputSource;
+import dev.stagewrite.planner.source.ParquetSource;
+import dev.stagewrite.planner.source.TextSource;
 import dev.stagewrite.sql.analysis.AnalysisContext;
 import dev.stagewrite.sql.analysis.SelectStatement;
 import dev.stagewrite.sql.pipeline.RewritePipeline;
 import dev.stagewrite.sql.statement.Statement;
 import dev.stagewrite.sql.statement.StatementParser;
 import dev.stagewrite.sql.statement.TokenReader;
+import dev.stagewrite.sql.syntax.Item;
+import dev.stagewrite.sql.syntax.Query;
+import dev.stagewrite.sql.syntax.QueryBody;
+import dev.stagewrite.sql.syntax.SqlExpression.Star;
+import dev.stagewrite.sql.syntax.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,12 +112,16 @@ final class InsertQuery {
     return SelectStatement.parse(
         engine,
         AnalysisContext.useEmptyTables(
-            engine, statement.sql(), TextRetyper.listSchemas(sources), this::formatSelect));
+            engine,
+            statement.sql(),
+            TextRetyper.listSchemas(sources),
+            context -> formatSelect(context, sources)));
   }
 
-  private String formatSelect(AnalysisContext context) {
+  private String formatSelect(AnalysisContext context, Map<String, InputSource> sources) {
     List<Column> results = RewritePipeline.describeQuery(context);
     List<Column> targets = findTargets(results);
+    checkColumnOrder(results, sources);
     String sql = statement.sql();
     if (valueList != null) {
       Map<Assignment, String> values = valueList.toAssignments().convertValues(context);
@@ -135,6 +147,34 @@ final class InsertQuery {
       items.add(value == null ? name : value + " AS " + name);
     }
     return "SELECT " + items + " " + assignments.fromClause();
+  }
+
+  /** A star over files has the column order of the selected files, which the SQL does not state. */
+  private void checkColumnOrder(List<Column> results, Map<String, InputSource> sources) {
+    if (insert.isByName()
+        || insert.isByPosition()
+        || !insert.columns().isEmpty()
+        || !ColumnOrder.isReordered(results, columns)) {
+      return;
+    }
+    Query query = SqlParser.parseQuery(engine, statement.sql());
+    if (query.body() instanceof QueryBody.Select select
+        && select.items().equals(List.of(new Item(new Star())))
+        && query.listExternalTables().stream()
+            .anyMatch(table -> isFileInput(table.getName(), sources))) {
+      ColumnOrder.checkPositions(
+          results,
+          columns,
+          "An INSERT of all columns of a file input",
+          "BY NAME after the table's name");
+    }
+  }
+
+  private static boolean isFileInput(String name, Map<String, InputSource> sources) {
+    return sources.entrySet().stream()
+        .filter(entry -> SqlTypes.isSameName(entry.getKey(), name))
+        .map(Map.Entry::getValue)
+        .anyMatch(source -> source instanceof ParquetSource || source instanceof TextSource);
   }
 
   private static Assignments toAssignments(String sql, List<Column> targets) {

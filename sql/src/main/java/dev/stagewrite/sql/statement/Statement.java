@@ -91,15 +91,22 @@ public sealed interface Statement
    * INSERT.
    *
    * @param columns empty for all columns of the table
+   * @param isByPosition whether the statement says BY POSITION, or the parser added the outermost
+   *     star of {@code query}
    */
-  record Insert(QualifiedName table, List<String> columns, boolean isByName, String query)
+  record Insert(
+      QualifiedName table,
+      List<String> columns,
+      boolean isByName,
+      boolean isByPosition,
+      String query)
       implements Write {
     /** Returns this statement with another target and query. */
     public String formatSql(String tableSql, String querySql) {
       return "INSERT INTO %s %s %s %s"
           .formatted(
               tableSql,
-              isByName ? "BY NAME" : "",
+              isByName ? "BY NAME" : isByPosition ? "BY POSITION" : "",
               columns.isEmpty()
                   ? ""
                   : columns.stream()

@@ -140,7 +140,7 @@ public final class StatementParser {
       reader.readName();
     }
     boolean isByName = reader.skipPhrase("BY NAME");
-    reader.skipPhrase("BY POSITION");
+    boolean isByPosition = reader.skipPhrase("BY POSITION");
     String rest = reader.readText();
     TokenReader source = new TokenReader(rest);
     List<String> columns = startsWithColumnList(rest) ? source.readNameList() : List.of();
@@ -161,6 +161,7 @@ public final class StatementParser {
         table,
         columns,
         isByName,
+        isByPosition || needsSubquery,
         needsSubquery ? withClause + " FROM (" + query + ")" : (withClause + " " + query).strip());
   }
 
