@@ -28,7 +28,8 @@ would then silently get swapped columns. A missing column of NULLs is the smalle
 **The order is a bug of its own,** which was found during that work and is partly open: with a table of `id, net, tax`, an `INSERT` of `FROM feed WHERE day = 2` without `BY NAME` swapped two columns, and one DuckDB does not.
 That statement is now refused by the [rule of `MERGE`](merge-star-swaps-columns.md), and no star changed. The check needs all of these: no column list, `BY NAME` or `BY POSITION`;
 an outermost select list that is a plain `*`; a file input; and a result with exactly the table's names in another order. `InsertColumnOrderTest` failed without it.
-It also refuses a deliberate swap in a subquery under such a star, which needs `BY POSITION` now.
+It also refuses a deliberate swap in a subquery under such a star, and a star over a table when a file is only its filter. Both need `BY POSITION` now.
+An independent tester (a model) compared 224 `INSERT` and `MERGE` statements before and after: the only differences were 39 such refusals.
 
-Other forms still swap: `UNION ALL`, `feed.*`, a star with `EXCLUDE` or further items, a column list, a staging table, a table with other names, and `WITH ... INSERT INTO t (query)`, whose outermost star the parser adds.
+Other forms still swap: `UNION ALL`, `EXCEPT`, `feed.*`, `COLUMNS(*)`, `unnest(feed)`, a star with `EXCLUDE` or further items, a column list, a staging table, a table with other names, and `WITH ... INSERT INTO t (query)`, whose outermost star the parser adds.
 `#2` and a list of column aliases differ likewise. `known-issues/filtered_star_swaps_columns.py` shows the first.
